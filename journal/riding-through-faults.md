@@ -16,12 +16,13 @@ The virtual machines differ. At 85,000 events/s the same site kept 23 cores busy
 
 | Cause | Evidence | Change | What it gains by itself |
 |---|---|---|---|
-| The meter of load counted niced time as spare, and the readouts had just been niced | Nine cores with seven busy read about 45%. So the rules for one busy machine, which begin at 60%, hardly ever applied | Niced time is busy on a crowded machine | It reads 70 to 95%. In overloads, the median slice kept 2,000 events or more, where it had fallen to between 400 and 900. But see the next row |
-| Those rules then left cores idle | With a backlog of up to 1.6 s, 7 to 12 cores were idle. The even pace and the window refused the slices | A fixed window, described below | After the dispatcher's hang, the backlog was gone in 1 s and not 2 to 6 |
+| The meter of load counted niced time as spare, and the readouts had just been niced | Nine cores with seven busy read about 45%. So the rules for one busy machine, which begin at 60%, hardly ever applied | Niced time is busy on a crowded machine | It reads 70 to 95%. In overloads, the median slice kept 2,000 events or more, where it had fallen to between 300 and 900. But see the next row |
+| Those rules then left cores idle | With a backlog of up to 1.6 s, 7 to 12 cores were idle. The even pace and the window refused the slices | A fixed window, described below | After the dispatcher's hang, the backlog was gone in 1 s, where it had taken up to 6 |
 | Slivers set the size of slices | A sliver waits for 480 readouts as long as a full slice does, and the pace was a mean of times for each event. In a test, three slivers cut slices from 1,048 events to 138, and a successor's first to 50 | A sliver counts for its size | No shrinking in that test |
 | A mark that brought a little over a slice left a sliver, or a rest that waited for the next mark | At 18,000 events/s, 20 slices a second where 10 would do | Large slices are cut evenly, and may be an eighth larger on one busy machine | 10 slices a second. At 75,000 to 85,000, a slice's age when it was given out fell from 110 or 120 ms to 70 |
 | A new leader of control gave the same 25 KB of orders a new version | The readouts spent 2.4 s of processor time in two seconds. Decoding took 1.1 s, writing the state 0.5, and garbage 0.3. One fill at 75,000 failed there and nowhere else | A process keeps the last large orders that it read | Decoding no longer shows in the profile |
 | | | Such a write is spread over 4 s | Writing took 0.17 s in those seconds. With both changes the total was 1.2 s, most of it for new connections to control |
+| All readouts wrote their journals afresh in the same seconds, about twice a minute | That took 0.4 s of processor time, with 1,000 syncs, just after control's leader had changed | Each readout has its own length for that | Not measured |
 | A returning rack cleared its slots at full priority | That was 1.5 s of the 3.8 s that its start cost | One thread does it, at a niceness of 15 | The work is the same, and gives way. The dip in that second did not clearly change |
 | A readout raced the host for the duty | Its own last call can be 200 ms old when the dispatcher hangs, and the next in line waited only 60 ms longer. It then dialled 479 others before it had called any. Once five readouts took over in 0.6 s, and slices took 1.3 s | On a large site it waits 200 ms more, and first calls only 16 | Readouts took office in 3 of 8 fills before, and in 3 of 20 after. Each of those three had tipped already, and only one readout did so |
 
@@ -43,11 +44,11 @@ These fills took 80,000 events/s in turn, while the host was quiet. Each row is 
 
 One fill each cannot rank them. We took a window of 0.25 s, because it has one rule in place of six and cleared a backlog soonest. It applies only with over 80 readouts, all on loopback, while no readout is measured as slow. While a backlog waits there, no copies are made to try new builders.
 
-With 3 to 5 cores stolen throughout, fills at 60,000 and 80,000 events/s shed for most of their length. But they had no dead time, a worst residence of 1.8 s, and gave out only 1% of their events again.
+With the general rules and up to 5 cores stolen throughout, fills at 60,000 and 80,000 events/s shed for most of their length. But they had no dead time, a worst residence of 1.8 s, and gave out only 1% of their events again.
 
 ## Wrong guesses
 
-- **That the first fix of the meter worked.** It asked which nodes had the same host, and on a local site each has a loopback address of its own. Twenty fills ran before a count of refusals showed that the rule was off. The planner's trace now has the reading.
+- **That the first fix of the meter worked.** It asked which nodes had the same host, and on a local site each has a loopback address of its own. Eighteen fills ran before a count of refusals showed that the rule was off. The planner's trace now has the reading.
 - **That failures began with the first killed builder.** Our own tool read 8,000 files of `/proc` in that second. Without it, failures began when the rack returned, or at control's change of leader, unless the rate was near the machine's limit.
 - **That the returning store drew all writes.** Every builder's writes take 250 to 600 ms at about 22.2 s, a second after the rack's return. But no store gets over 1.9 times its share. The disk discards 800 MB a second just before, so we suspect the file system's journal. That was not shown.
 - **Weighting every slice by its size, and stretching slices on every site.** That failed four tests of the planner on small sites and one of the site's model. Only slivers and large slices are treated differently now.
