@@ -42,7 +42,7 @@ These fills took 80,000 events/s in turn, while the host was quiet. Each row is 
 | Only a window of 0.35 s of beam, not counting slices that wait for their stores | Shed, after control's leader had changed | 1,125 | 7, and 8 |
 | **The same with 0.22 s** | Passed | 814 | 6, and 8 |
 
-One fill each cannot rank them. We took a window of 0.25 s, because it has one rule in place of six and cleared a backlog soonest. It applies only with over 80 readouts, all on loopback, while no readout is measured as slow. While a backlog waits there, no copies are made to try new builders.
+One fill each cannot rank them. We took a window of 0.25 s, because it has one rule in place of six and cleared a backlog soonest. It applies only with over 80 readouts, all on loopback, while no readout is measured as slow.
 
 With the general rules and up to 5 cores stolen throughout, fills at 60,000 and 80,000 events/s shed for most of their length. But they had no dead time, a worst residence of 1.8 s, and gave out only 1% of their events again.
 
@@ -51,6 +51,7 @@ With the general rules and up to 5 cores stolen throughout, fills at 60,000 and 
 - **That the first fix of the meter worked.** It asked which nodes had the same host, and on a local site each has a loopback address of its own. Eighteen fills ran before a count of refusals showed that the rule was off. The planner's trace now has the reading.
 - **That failures began with the first killed builder.** Our own tool read 8,000 files of `/proc` in that second. Without it, failures began when the rack returned, or at control's change of leader, unless the rate was near the machine's limit.
 - **That the returning store drew all writes.** Every builder's writes take 250 to 600 ms at about 22.2 s, a second after the rack's return. But no store gets over 1.9 times its share. The disk discards 800 MB a second just before, so we suspect the file system's journal. That was not shown.
+- **Counting the cores as a full shared resource while a backlog waits,** so that a returning rack gets no copies to prove itself on. It also stops retries from being halved, and one of eight calm fills of the site's model then wasted 328 ms of beam in place of 191. It was taken back.
 - **Weighting every slice by its size, and stretching slices on every site.** That failed four tests of the planner on small sites and one of the site's model. Only slivers and large slices are treated differently now.
 
 ## What is left

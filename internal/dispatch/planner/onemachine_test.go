@@ -81,13 +81,3 @@ func TestOnOneBusyMachineSlicesThatWaitForTheirStoresLeaveRoomForMore(t *testing
 		t.Errorf("%d slices were given once all had ended", got)
 	}
 }
-
-func TestOnOneBusyMachineABacklogLeavesNoRoomForCopies(t *testing.T) {
-	for host, full := range map[string]bool{"127.0.0.1": true, "10.0.0.1": false} {
-		pl := onHosts(host)
-		pl.run = &idleRun{head: 1000}
-		if pl.Tick(s, tickEvery, 30, 0); pl.SharedBusy() >= 1 != full {
-			t.Errorf("on %s the shared resources are %v busy", host, pl.SharedBusy())
-		}
-	}
-}

@@ -121,9 +121,7 @@ func (pl *Planner) Tick(now, elapsed time.Duration, builders float64, open int) 
 	c.delay = pl.waits.provenDelay()
 	c.tick(elapsed, pl.flow.typical, builders, b.unfinished > 0 || open > 0, pressed, pl.ladder.overloaded)
 	pl.farmSpeed.follow(c, elapsed)
-	if pl.sharedBusy = c.sharedBusy(); pressed && pl.onlyLacksProcessors() { // a copy of a slice would take the backlog's cores
-		pl.sharedBusy = 1
-	}
+	pl.sharedBusy = c.sharedBusy()
 	pl.sliceSize.follow(pl.flow.pace, elapsed, !pressed && !pl.ladder.short)
 	pl.followCalm(elapsed, !pressed && !pl.ladder.short && !pl.ladder.overloaded)
 	pl.steerBuffer(now, open)
