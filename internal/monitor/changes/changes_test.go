@@ -38,6 +38,13 @@ func newRig(t *testing.T, s histogram.Spec) *rig {
 	}
 }
 
+// skipIfShort is for the long tests, which the race detector would slow to minutes. The package starts no goroutine.
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays a long beam")
+	}
+}
+
 func builtIn(name string) histogram.Spec {
 	for _, s := range boardwatch.Specs(boards, trigger.All()) {
 		if s.Name == name {
@@ -145,6 +152,7 @@ func withHits(t *testing.T, hits func(board int) float64) *rig {
 }
 
 func TestAHalvedGainIsNamedUntilItIsRepaired(t *testing.T) {
+	skipIfShort(t)
 	r, gains := withGains(t)
 	r.stays("", 50)
 	gains[7] = 0.5
@@ -179,6 +187,7 @@ func TestTheLuminosityExcusesNoGain(t *testing.T) {
 }
 
 func TestASlowDriftShows(t *testing.T) {
+	skipIfShort(t)
 	r, gains := withGains(t)
 	for second := range 3000 {
 		gains[7] = 1 - 0.33*float64(second)/3000
@@ -188,6 +197,7 @@ func TestASlowDriftShows(t *testing.T) {
 }
 
 func TestTheLuminosityRaisesNothingAndHidesNothingForLong(t *testing.T) {
+	skipIfShort(t)
 	for name, hits := range map[string]func(board int, luminosity float64) float64{
 		"dense":  func(_ int, luminosity float64) float64 { return 25 * luminosity },
 		"sparse": func(_ int, luminosity float64) float64 { return 0.5 * luminosity },
@@ -223,6 +233,7 @@ func TestHalvedSizesAreNamedAfterAStepInTheLuminosity(t *testing.T) {
 }
 
 func TestABurstOfSevenSecondsPasses(t *testing.T) {
+	skipIfShort(t)
 	busy := 1.0
 	r := withHits(t, func(board int) float64 { return 10 * [...]float64{busy, 1}[min(board, 1)] })
 	for pause := 20; pause < 28; pause++ {

@@ -63,6 +63,7 @@ func play(t *testing.T, sc scenario.Scenario, faults []profile.BoardFault, secon
 }
 
 func TestInEachLayerAHalvedGainIsNamedAndNoSoundBoard(t *testing.T) {
+	skipIfShort(t)
 	for seed, size := range [][2]int{{11, 4000}, {24, 8000}, {100, 25_000}, {480, 40_000}, {480, 120_000}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()
