@@ -4,7 +4,10 @@ package packed
 
 import "golang.org/x/sys/cpu"
 
-var hasKernels = cpu.X86.HasBMI2 && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI
+var (
+	hasAVX2   = cpu.X86.HasBMI2 && cpu.X86.HasAVX2
+	hasAVX512 = cpu.X86.HasBMI2 && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI
+)
 
 // leastKernelBits keeps more than two packed words from sharing a byte.
 const leastKernelBits = 8
@@ -38,8 +41,8 @@ var groups = func() (all [mostBits + 1]group) {
 	return all
 }()
 
-// squeezeBMI2 and expandBMI2 need at least one word. kept is a mask of the bits of a hit that are packed, and size is
-// the number of those bits.
+// The kernels that squeeze and expand need at least one word. In a packed word, the time begins at bit timeTo, z at zTo
+// and the rise at riseTo, and the word has size bits.
 //
 //go:noescape
 func squeezeAVX512(out, words []byte, phi uint64, layout *group, timeTo, zTo, riseTo, size uint)
@@ -50,25 +53,45 @@ func expandAVX512(in, words []byte, phi uint64, layout *group, timeTo, zTo, rise
 //go:noescape
 func surveyAVX512(words []byte, phi uint64) (plain, edges uint64)
 
+//go:noescape
+func squeezeAVX2(out, words []byte, phi uint64, timeTo, zTo, riseTo, size uint)
+
+//go:noescape
+func expandAVX2(in, words []byte, phi uint64, timeTo, zTo, riseTo, size uint)
+
+//go:noescape
+func surveyAVX2(words []byte, phi uint64) (plain, edges uint64)
+
 func survey(words []byte, phi uint64) (plain, edges uint64) {
-	if !hasKernels {
-		return surveyPortably(words, phi)
+	switch {
+	case hasAVX512:
+		return surveyAVX512(words, phi)
+	case hasAVX2:
+		return surveyAVX2(words, phi)
 	}
-	return surveyAVX512(words, phi)
+	return surveyPortably(words, phi)
 }
 
 func squeeze(out, words []byte, phi uint64, w widths) {
-	if size := w.bits(); hasKernels && len(words) > 0 && size >= leastKernelBits {
+	switch size := w.bits(); {
+	case len(words) == 0:
+	case hasAVX512 && size >= leastKernelBits:
 		squeezeAVX512(out[:w.bytes(words)], words, phi, &groups[size], w.amplitude, w.amplitude+w.time, size-w.rise, size)
-		return
+	case hasAVX2:
+		squeezeAVX2(out[:w.bytes(words)+slackBytes], words, phi, w.amplitude, w.amplitude+w.time, size-w.rise, size)
+	default:
+		squeezePortably(out, words, phi, w)
 	}
-	squeezePortably(out, words, phi, w)
 }
 
 func expand(words, in []byte, phi uint64, w widths) {
-	if size := w.bits(); hasKernels && len(words) > 0 && size >= leastKernelBits {
+	switch size := w.bits(); {
+	case len(words) == 0:
+	case hasAVX512 && size >= leastKernelBits:
 		expandAVX512(in[:w.bytes(words)], words, phi, &groups[size], w.amplitude, w.amplitude+w.time, size-w.rise, size)
-		return
+	case hasAVX2:
+		expandAVX2(in[:w.bytes(words)+slackBytes], words, phi, w.amplitude, w.amplitude+w.time, size-w.rise, size)
+	default:
+		expandPortably(words, in, phi, w)
 	}
-	expandPortably(words, in, phi, w)
 }
