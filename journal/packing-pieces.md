@@ -36,7 +36,15 @@ Comparing a fragment's 20 bytes of identity had been a call to `memequal`, and i
 | Pack one board's records | 1.7, 2.0, 3.2 | 2.9, 2.2 | 2.5, 3.2, 5.5 |
 | Unpack them | 2.0, 2.4, 2.1 | 2.5, 2.3 | 2.9, 3.2, 5.4 |
 
-Processors without AVX-512 VBMI use the portable code, at 1.1 to 2.2 GB/s.
+### Processors without AVX-512
+
+These used the portable code, until [a site on such machines](the-briefs-test.md#the-second-machines) cost twice as much in its readouts and builders. They now have kernels for AVX2, which move the fields of four words at once and then join or split the packed words one by one. `PEXT` and `PDEP` would be shorter, but AMD's processors before Zen 3 run them in microcode. Each row is one run of `BenchmarkRecords`, on one busy machine with the newer instructions switched off.
+
+| Code | Packing, GB/s | Unpacking, GB/s |
+|---|---|---|
+| Portable | 1.2 | 1.4 |
+| **AVX2** | 2.7 | 2.5 |
+| AVX-512 | 4.2 | 4.4 |
 
 ## On a shallow port
 

@@ -38,3 +38,27 @@ The program was `abe0cd8c`. Every fault hit a node, and no audit found a violati
 ## The second rule
 
 This rule was written after those fills, and before any on the next machines. A tunnel carries about as much on three cores as on four, so more and smaller machines give both the farm and each readout more room. The site has 333 machines of three cores, ranked by one probe as before. The fastest 176 get the readouts, so each has one hot board or three others. Then come two dispatchers, three of control, 18 stores and 134 farm nodes.
+
+## The second machines
+
+The program was `d3bb4300`, in which the planner no longer throttles such a site, and a faltering builder is hedged early. Every fault hit a node, and no audit found a violation. Eight machines moved nothing in the probe, perhaps because they began it late, and so they joined the farm.
+
+| Events/s | Result | Dead time | Partly built | Median and worst residence, ms |
+|---|---|---|---|---|
+| 200,000 | Failed | 0 | 41% | 369; 1,873 |
+| 130,000 | Failed | 0 | 14% | 336; 2,176 |
+
+Nothing was shed on the ramp any more. The fills showed three further things.
+
+**These processors lack AVX-512,** so packing ran in portable code. Readouts and builders took twice the processor time that they had taken on the first machines. That led to [the kernels for AVX2](packing-pieces.md#processors-without-avx-512).
+
+**A successor believed its first results.** Half a second after the dispatcher was killed, the next had only 20 slices in flight. It took what those delivered for the limits of three readouts and of the farm, and went to the top of the ladder. A quarter of a second later the site delivered 180,000 events/s.
+
+**A machine on a crowded host gets about 0.6 of a core,** whatever it asks for. These are the machines that began the worst episode of each fill, over the seconds around it.
+
+| Fill | Machine | Cores that it needs | Cores that it got | Cores' time spent waiting for the host |
+|---|---|---|---|---|
+| 200,000 | One hot board | 0.83, of which the tunnel is 0.45 | 0.43 to 0.69 | 1.4 to 2.0 |
+| 130,000 | Three boards | About 0.7 | 0.25 to 0.63 | 1.4 to 2.3 |
+
+So even a readout that cost nothing would hardly carry a hot board through such a time. Lowering the rate by a third did not help, because the messages and the tunnel's wake-ups hardly fall with it.
