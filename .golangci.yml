@@ -53,6 +53,7 @@ linters:
           list-mode: lax
           allow: # the leader hosts monitoring, and every member serves the control room
             - valmont.example/kestrel/internal/monitor$
+            - valmont.example/kestrel/internal/monitor/changes$
             - valmont.example/kestrel/internal/monitor/failures$
             - valmont.example/kestrel/internal/monitor/histograms$
             - valmont.example/kestrel/internal/monitor/view$
