@@ -46,6 +46,22 @@ One fill each cannot rank them. We took a window of 0.25 s, because it has one r
 
 With the general rules and up to 5 cores stolen throughout, fills at 60,000 and 80,000 events/s shed for most of their length. But they had no dead time, a worst residence of 1.8 s, and gave out only 1% of their events again.
 
+## Scheduling
+
+These fills of the same site had no faults, and took 92,000 events/s in turn on one machine, which was near its limit. Each cell is one fill, and a star marks one that fell behind. Costs are for all nodes and the generator.
+
+| Variant | CPU-s/GB | Worst residence, ms | Kept |
+|---|---|---|---|
+| As it was | 2.59\*, 2.46 | 2,263\*, 757 | |
+| **A timer slack of 4 ms, not 0.5** | 2.44\*, 2.34 | 1,671\*, 691 | Yes, as 3 ms |
+| Each readout and its generator pinned to four cores | 2.51\*, 2.46 | 1,640\*, 826 | No |
+| Pinned to one core | 2.46 | 914 | No |
+| Readouts at a niceness of 2 | 2.48, 2.51\* | 1,005, 1,458\* | No |
+
+The slack sets how often Go's monitor thread polls in each of a thousand processes. With the faults, at 80,000 events/s, one fill each cost 2.61 CPU-s/GB without the change and 2.35 with it, and the worst residences were 950 and 751 ms. We took 3 ms because the meter of load counts a waking as late from 5 ms on. Pinning left as many cores idle as before.
+
+At 25,000 events/s with the faults, one fill had a worst residence of 493 ms. It had been about 920.
+
 ## Wrong guesses
 
 - **That the first fix of the meter worked.** It asked which nodes had the same host, and on a local site each has a loopback address of its own. Eighteen fills ran before a count of refusals showed that the rule was off. The planner's trace now has the reading.

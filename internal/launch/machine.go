@@ -109,7 +109,7 @@ func (m *Machine) startNode(n site.Node) error {
 	}
 	process, err := supervise.Start(supervise.Config{
 		After: after, Path: program, Args: args, Env: m.environment(n.Role), Log: filepath.Join(dir, LogName),
-		TimerSlack: timerSlack, Nice: niceness(n.Role, Cores(), m.Own),
+		TimerSlack: timerSlack(Cores(), m.Own), Nice: niceness(n.Role, Cores(), m.Own),
 		Watch: func(group int, alive bool) {
 			if m.janitor.Set(janitor.Item{Group: group}, alive); !alive {
 				m.beforeRestart()

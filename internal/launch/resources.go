@@ -55,8 +55,14 @@ func niceness(role site.Role, cores int, nodes []site.Node) int {
 
 // timerSlack is how late the kernel may end a node's timed waits. Every ordinary system call sets Go's monitor thread
 // polling at intervals of 20 µs plus the slack, which is 50 µs by default (journal/parking-and-waking.md).
-// Go's own timers count in whole milliseconds, so they lose little.
-const timerSlack = 500 * time.Microsecond
+// Go's own timers count in whole milliseconds, so they lose little. On a crowded machine a thousand processes poll, and
+// a thread waits for longer than this for a core anyway (journal/riding-through-faults.md).
+func timerSlack(cores int, nodes []site.Node) time.Duration {
+	if site.Crowded(nodes, cores) {
+		return 3 * time.Millisecond
+	}
+	return 500 * time.Microsecond
+}
 
 // ErrMemory refuses a rate that is too high for this machine.
 var ErrMemory = errors.New("not enough memory")

@@ -99,3 +99,16 @@ func TestBuiltInScenariosFitSmallAndLargeMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyACrowdedMachineNicesItsReadoutsAndWidensTheTimersSlack(t *testing.T) {
+	for readouts, crowded := range map[int]bool{8: false, 480: true} {
+		nodes := []site.Node{{Role: site.Farm}}
+		for i := range readouts {
+			nodes = append(nodes, site.Node{Role: site.Readout, Index: i})
+		}
+		nice, slack := niceness(site.Readout, 32, nodes), timerSlack(32, nodes)
+		if nice > 0 != crowded || slack.Milliseconds() > 0 != crowded || niceness(site.Farm, 32, nodes) != 0 {
+			t.Errorf("%d readouts have a niceness of %d and a slack of %v", readouts, nice, slack)
+		}
+	}
+}
