@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/boardwatch"
 	"valmont.example/kestrel/internal/site/profile"
@@ -62,7 +63,7 @@ func play(t *testing.T, sc scenario.Scenario, faults []profile.BoardFault, secon
 	return named
 }
 
-func TestInEachLayerAHalvedGainIsNamedAndNoSoundBoard(t *testing.T) {
+func TestInEachKindOfLayerAHalvedGainIsNamedAndNoSoundBoard(t *testing.T) {
 	skipIfShort(t)
 	for seed, size := range [][2]int{{11, 4000}, {24, 8000}, {100, 25_000}, {480, 40_000}, {480, 120_000}} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
@@ -87,4 +88,28 @@ func TestInEachLayerAHalvedGainIsNamedAndNoSoundBoard(t *testing.T) {
 			}
 		})
 	}
+}
+
+// halveAQuietBoard halves the gain of an inner muon board, which has no noise in this detector and so seldom has a hit.
+func halveAQuietBoard(t *testing.T, at, watched int) (board int, named map[int]int) {
+	skipIfShort(t)
+	t.Parallel()
+	sc := scenario.Default()
+	sc.Seed, sc.Detector.Boards, sc.Detector.EventBytes, sc.Busy.Fraction, sc.Busy.Burst = 2, 100, 25_000, 0.05, 5000
+	layout, _ := detector.NewLayout(sc.Detector.Boards)
+	board, _ = layout.Boards(detector.MuonInner)
+	fault := profile.BoardFault{Do: string(scenario.ScaleBoard), Board: board, Factor: 0.5, At: time.Duration(at) * time.Second}
+	return board, play(t, sc, []profile.BoardFault{fault}, at+watched)
+}
+
+func TestAQuietBoardsHalvedGainIsNamedByTheLongerWindows(t *testing.T) {
+	const halvedAt = 300
+	if board, named := halveAQuietBoard(t, halvedAt, 150); named[board] <= halvedAt || len(named) != 1 {
+		t.Errorf("the gain of board %d is halved in second %d, and these are named: %v", board, halvedAt, named)
+	}
+}
+
+func TestAQuietBoardsGainIsNamedIfItIsHalvedWhileTheUsualIsLearnt(t *testing.T) {
+	board, named := halveAQuietBoard(t, 41, 1100) // which covers three of the longest windows
+	openbug.Expect(t, named[board] == 0, "an early fault of a quiet board is learnt as usual")
 }
