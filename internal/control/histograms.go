@@ -40,10 +40,16 @@ func (l *leader) declareHistograms(c caller, given *menu.Menu) error {
 	if err != nil || len(saved) == 0 {
 		return err
 	}
-	if l.commitWanted.Ask(); changed {
+	if changed {
 		c.changed.Store(true)
-		l.log.Info("histograms changed", "who", c.who, "menu", given.Version)
+		if _, err := durably(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+			lg.NoteHistogramEdit(c.who, given.Version, now)
+			return rpc.None{}, nil
+		}); err != nil {
+			return err
+		}
 	}
+	l.commitWanted.Ask()
 	return l.awaitHistograms(c, saved)
 }
 

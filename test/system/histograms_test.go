@@ -40,6 +40,10 @@ func TestHistogramsAreEditedUnderBeamAndOutlastControl(t *testing.T) {
 	if shown := m.Do("menu show"); !strings.Contains(shown, "track_pt: {of: tracks") {
 		t.Errorf("the menu is shown without its histograms:\n%s", shown)
 	}
+	m.Do("menu switch mine.yaml")
+	if history := m.Do("history"); strings.Count(history, "histograms edit") != 1 {
+		t.Errorf("one switch has changed the histograms and one has not, and the history is:\n%s", history)
+	}
 	m.AwaitBlocks(1, 6)
 	m.Eventually("each histogram has entries", func() bool {
 		h := of("1")

@@ -80,6 +80,10 @@ func (l *Ledger) PutMenu(who string, menu model.Menu, now time.Time) model.Menu 
 	return l.menus.PutMenu(who, menu, now)
 }
 
+func (l *Ledger) NoteHistogramEdit(who, version string, now time.Time) {
+	l.menus.NoteHistogramEdit(who, version, now)
+}
+
 func (l *Ledger) Blank() bool { return l.orders.Blank() }
 
 func (l *Ledger) HearRevocations(list model.Revocations, now time.Time) {

@@ -59,6 +59,12 @@ func (me *Menus) PutMenu(who string, menu model.Menu, now time.Time) model.Menu 
 	return me.WithText(menu.Version)
 }
 
+// NoteHistogramEdit enters a change of a stored menu's histograms in the history. They are kept outside the ledger.
+func (me *Menus) NoteHistogramEdit(who, version string, now time.Time) {
+	me.Now = now
+	me.history.Record(who, "histograms edit", me.Get(version).Name+" "+version)
+}
+
 // CompleteMenu replaces a stored menu's text by one that differs only in having more fingerprints.
 func (me *Menus) CompleteMenu(who, version string, text []byte, now time.Time) error {
 	me.Now = now
