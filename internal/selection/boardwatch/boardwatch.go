@@ -51,7 +51,7 @@ func Specs(boards int, algorithms []trigger.Spec) (specs []histogram.Spec) {
 		})
 	}
 	add("board_sizes", Bytes, 8, event.MaxFragmentBytes)
-	if slices.ContainsFunc(algorithms, func(a trigger.Spec) bool { return builtin.Has(a.Name, a.Version) && !a.Drill }) {
+	if slices.ContainsFunc(algorithms, func(a trigger.Spec) bool { return builtin.Matches(a) && !a.Drill }) {
 		add("board_occupancy", Hits, 1, 4096)
 		add("board_amplitudes", Amplitude, 0.5, detector.MaxAmplitude+1, Bytes+" > 0")
 	}

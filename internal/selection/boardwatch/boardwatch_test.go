@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/reco"
+	"valmont.example/kestrel/trigger"
 )
 
 // eventOfHits has so many hits in each board, of which one is in time. Their amplitude is 100.
@@ -53,6 +54,13 @@ func TestTheBoardsHistogramsCostJudgingNothingAndReadOnlyKnownPayloads(t *testin
 			}
 			first += s.Cells()
 		}
+	}
+}
+
+func TestANamesakeOfABuiltInAlgorithmDoesNotMakeADetectorSynthetic(t *testing.T) {
+	own := trigger.Spec{Name: "clusters", Version: 1, Stage: 1, Columns: []string{"energy"}}
+	if specs := boardwatch.Specs(16, []trigger.Spec{own}); len(specs) != 1 {
+		t.Errorf("the boards have %d histograms", len(specs))
 	}
 }
 
