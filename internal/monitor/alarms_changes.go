@@ -15,6 +15,9 @@ import (
 
 const boardChanged, histogramChanged = "board_changed", "histogram_changed"
 
+const ifDataIsBad = "If the data is bad, keep its blocks out of results with `kestrel block flag`. " +
+	"Acknowledge this only if the change was meant, since the next run can then take it as usual."
+
 // CheckContents holds the histograms that have alarms against their references. It must be called every [changes.Period],
 // and calls must not overlap. counts is as histograms.Book.WithAlarms, and no look waits for it.
 func (m *Monitor) CheckContents(counts func(run ids.Run, menu string) ([]model.Histogram, error), now time.Time) {
@@ -29,8 +32,18 @@ func (m *Monitor) CheckContents(counts func(run ids.Run, menu string) ([]model.H
 	}
 	m.looking.Lock()
 	defer m.looking.Unlock()
-	if record := m.changes.Check(histograms, at); record != nil {
-		m.logbook.Keep(changesRecord, record)
+	before := m.changes.Findings()
+	record := m.changes.Check(histograms, at)
+	if record == nil { // so the findings are the same
+		return
+	}
+	m.logbook.Keep(changesRecord, record)
+	for _, f := range m.changes.Findings() {
+		if _, known := slices.BinarySearchFunc(before, f, changes.Compare); !known && f.Board >= 0 {
+			m.logbook.Unacknowledge(boardChanged)
+		} else if !known {
+			m.logbook.Unacknowledge(histogramChanged)
+		}
 	}
 }
 
@@ -83,7 +96,7 @@ func changeAlarms(o *observation) {
 			Message: fmt.Sprintf("The data of %s has changed since about block %d of run %d: %s shows %s%s, %s",
 				view.Boards(boards), since.Block, since.Run, f.Histogram, f.What, which, against(f)),
 			Action: "Those events are judged as usual, and their blocks count as good. Check the high voltage, gain and thresholds there. " +
-				"If the data is bad, keep its blocks out of results with `kestrel block flag`.",
+				ifDataIsBad,
 		})
 	}
 	if len(others) > 0 {
@@ -93,7 +106,7 @@ func changeAlarms(o *observation) {
 			Message: fmt.Sprintf("The contents of %s have changed since about block %d of run %d: %s shows %s, %s",
 				someOf(names), since.Block, since.Run, f.Histogram, f.What, against(f)),
 			Action: "Look at the histogram in the control room, and call the expert of that detector or line. " +
-				"If the data is bad, keep its blocks out of results with `kestrel block flag`.",
+				ifDataIsBad,
 		})
 	}
 }

@@ -49,3 +49,35 @@ func TestAChangeOfContentsIsShownUntilItsBoardIsMasked(t *testing.T) {
 		t.Error("a masked board is still named")
 	}
 }
+
+// What stands acknowledged becomes usual in the next run, so nobody would ever have seen the second change.
+func TestAFurtherChangeOfContentsMustBeAcknowledgedAgain(t *testing.T) {
+	r, peaks := newRig(t), []int{1, 1}
+	var histograms []model.Histogram
+	for _, name := range []string{"mass", "gain"} {
+		histograms = append(histograms, model.Histogram{
+			Spec: histogram.Spec{Name: name, Alarm: 5, Axes: []histogram.Axis{{Column: name, Bins: 2, High: 2}}}, Cells: make([]uint64, 4),
+		})
+	}
+	second := func() {
+		for i, peak := range peaks {
+			h := &histograms[i]
+			h.Cells = append([]uint64(nil), h.Cells...)
+			h.Events, h.Cells[peak] = h.Events+100, h.Cells[peak]+100
+		}
+		r.CheckContents(func(ids.Run, string) ([]model.Histogram, error) { return histograms, nil }, r.now)
+	}
+	r.pass(30, second)
+	for i := range peaks {
+		peaks[i] = 2
+		r.pass(17, second)
+		if raised, acknowledged := r.logbook.Raised(histogramChanged); !raised || acknowledged {
+			t.Fatalf("after change %d, the alarm is raised: %v, and acknowledged: %v", i+1, raised, acknowledged)
+		}
+		r.acknowledge(histogramChanged)
+		r.pass(17, second)
+		if _, acknowledged := r.logbook.Raised(histogramChanged); !acknowledged {
+			t.Fatal("the acknowledgement has lapsed with no further change")
+		}
+	}
+}

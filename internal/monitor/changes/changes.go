@@ -151,6 +151,9 @@ func (w *Watcher) Findings() (findings []Finding) {
 	for _, t := range w.tracks {
 		add(t.trackRecord)
 	}
-	slices.SortFunc(findings, func(a, b Finding) int { return cmp.Or(a.Board-b.Board, cmp.Compare(a.Histogram, b.Histogram)) })
+	slices.SortFunc(findings, Compare)
 	return findings
 }
+
+// Compare orders findings by board and histogram.
+func Compare(a, b Finding) int { return cmp.Or(a.Board-b.Board, cmp.Compare(a.Histogram, b.Histogram)) }
