@@ -256,6 +256,25 @@ func TestANewLeaderKeepsTheFindingsAndWhatIsUsual(t *testing.T) {
 	r.becomes("7 9", 8)
 }
 
+// The crew flags blocks from the one that the alarm gives, so that must not be later than the change.
+func TestANewLeaderDoesNotDateAChangeTooLate(t *testing.T) {
+	r, gains := withGains(t)
+	r.stays("", 50)
+	gains[7] = 0.5
+	r.stays("", 8)
+	r.newLeader()
+	r.becomes("7", 17)
+	if since := r.Findings()[0].Since; since.Run != 1 || since.Block > 50 {
+		t.Errorf("the gain was halved in block 50, and the finding is since %+v", since)
+	}
+	gains[9] = 0.5
+	changed := r.at.Block
+	r.becomes("7 9", 17)
+	if since := r.Findings()[1].Since; since.Block+8 < changed {
+		t.Errorf("the gain was halved in block %d, and the finding is since %+v", changed, since)
+	}
+}
+
 func TestAChangeLastsIntoTheNextFillUnlessItWasAcknowledged(t *testing.T) {
 	hits := map[int]float64{}
 	r := withHits(t, func(board int) float64 { return 25 + hits[board] })

@@ -80,8 +80,12 @@ func (t *track) record() trackRecord {
 
 // restart begins all windows at these counts of the run.
 func (t *track) restart(cells []uint64, events uint64, at Moment) {
+	before := at.Place
+	if t.windows[0].streaks == nil { // a new leader cannot tell when a change began that shows from its first window on
+		before.Block = 0
+	}
 	for i := range t.windows {
-		t.windows[i] = window{began: at.Time, cells: cells, events: events, start: at.Place, before: at.Place, streaks: map[int]streak{}}
+		t.windows[i] = window{began: at.Time, cells: cells, events: events, start: at.Place, before: before, streaks: map[int]streak{}}
 	}
 }
 
