@@ -170,6 +170,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [continuing-the-mirrors.md](continuing-the-mirrors.md): A new leader continues the mirrors.
 - [a-readouts-wake-ups.md](a-readouts-wake-ups.md): What a readout's wake-ups cost, and answering the earliest deadline first.
 - [idle-readouts.md](idle-readouts.md): What an idle readout costs.
+- [a-readouts-garbage.md](a-readouts-garbage.md): Garbage, fresh memory under overload, a mean board's margin, and why there is no event loop.
 - [cost-of-the-generator.md](cost-of-the-generator.md): What the generator and the feeder library cost.
 - [paging-the-backlog.md](paging-the-backlog.md): Keeping a long backlog out of control.
 - [measuring-a-readout-on-its-links.md](measuring-a-readout-on-its-links.md): Measuring a slow readout on the builders' links.

@@ -47,13 +47,13 @@ These fills had 48 readouts at 100,000 events/s. Each row adds to the one above.
 
 CPU-s/GB is for the whole site's bytes, so a readout's own is ten times that. Only the first change shows clearly in processor time. The last kept row does nothing in a calm fill, so its difference is the noise.
 
-**Garbage.** Both of its runs met a busy machine, and neither shows a gain. It is kept for the tail: all readouts allocate alike, so they collect at the same moment, and every slice waits for them.
+**Garbage.** Both of its runs met a busy machine, and neither shows a gain. [The offsets were in fact never reused.](a-readouts-garbage.md) It is kept for the tail: all readouts allocate alike, so they collect at the same moment, and every slice waits for them.
 
 **The journal** was meant to be saved twice a second. Its wait rode on marks, and ended up to 80 ms early, so a third save fell just before each block's boundary. The commit "Sync a readout's journal twice a second, and in place" gave it a timer of its own, of 520 ms, where the old one allows 540.
 It also grew the file by eight blocks of zeros at a time, so that seven syncs in eight changed none of the file system's own records. That saved 5% of the switches, and no processor time that showed. The last two rows include it.
 
 **It was taken back for a fault of the movers.** The new timer shifts every schedule of the simulation, and on that commit's first base `TestMovers` then failed in one run of six with seed 107.
-After a bit of a manifest had been flipped, the mover said that the site had decided a block otherwise, although there had been no recovery. It never mended the manifest, and freed no more of that run. No data was lost. Commit `4a1381ff` has since mended that. The timer can return once the whole simulation has passed with it.
+After a bit of a manifest had been flipped, the mover said that the site had decided a block otherwise, although there had been no recovery. It never mended the manifest, and freed no more of that run. No data was lost. Commit `4a1381ff` has since mended that. The timer [has since returned](a-readouts-garbage.md).
 
 **Orders** are 25 KB of JSON, which all readouts get at once when control's leader changes. Those that come with a call are now scanned three times and not six. That was counted from the code, and not timed.
 

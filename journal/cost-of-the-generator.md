@@ -60,4 +60,4 @@ This is **one fill** of each program, with 30 one-board readouts at 30,000 event
 Two more changes are in the commits `a4666513` and `af05b452`, which are in the history but not in the code. Neither is measured, and the new test of each fails.
 
 - `a4666513` makes a waiting event's fragments in the packet, which saves one of the library's three copies. Its test can give two wrong IDs in a row, which is more than the library promises to survive.
-- `af05b452` lets the C header send marks only as often as the readout asks. It still sends one every 4 ms, which would cost 480 readouts several cores.
+- `af05b452` lets the C header send marks only as often as the readout asks. It has since been mended and taken in: it had posted its marks at the wrong place in the ring.

@@ -12,3 +12,9 @@
 **Tests.** `TestAFillCountsAsFedAgainOnlyOnceTheJournalHasForgottenItsDeadTime`, `TestARewindIsDoneOnceAWriteThatBeganAfterItHasReturned`, `TestFeedersAreAskedAgainIfOnlySomeReadoutsHadReachedTheStop`, `TestABlockOfDeadTimeStaysOpenUntilItIsKnownWhetherFeedersMayFillIt` and `TestAskingAgainNeverMovesTheHeadOfARestartedReadoutAhead`.
 
 **Cost.** While no readout has had a feeder since it restarted, a block with dead time stays open until the feeders return, the fill ends or an operator closes it.
+
+## What is left
+
+Four of the scripts were then played on 504 seeds, of which 420 were new. Four plays had dead time from before their fault, because the seed's one builder was too slow. One shows a fifth race, which is open.
+
+In it, a readout's journal is so slow that it still has the unfed end when the readout restarts once more. The new process opens the fill again, but its feeder never feeds it, so the tail's events are incomplete. We think that the feeder is welcomed in the moment before, and is told that the fill has ended. No script provokes this yet.
