@@ -35,13 +35,22 @@ event has no copy.`,
 				chosen.stream = archive.KeptEvents
 			}
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run model.RunInfo, q archive.Query) error {
-				if summaries && (chosen.stream == archive.DebugStream || chosen.stream == archive.QuarantineStream) {
+				if summaries && chosen.stream == archive.DebugStream {
 					return fmt.Errorf("%s has only whole events, so leave out --summaries", chosen.stream)
 				} else if summaries {
 					return listSummaries(cmd, o, r, q, chosen.stream)
 				}
 				if n := run.Totals.StreamSummaries[chosen.stream]; n > 0 {
 					notice(cmd, "Stream %s keeps summaries, which --summaries lists. These are only the events that it saved whole.", chosen.stream)
+				}
+				if chosen.stream == archive.QuarantineStream && len(run.Totals.Quarantined) > 0 {
+					m, err := r.Menu(cmd.Context(), run.Menu)
+					if err != nil {
+						return err
+					}
+					if m.KeepsSummaries() || run.Totals.Summaries > 0 {
+						notice(cmd, "These are only the events that quarantine has whole. Add --summaries for those that only streams with `keep` selected.")
+					}
 				}
 				return listEvents(cmd, o, r, q, chosen.stream)
 			})
@@ -53,7 +62,7 @@ event has no copy.`,
 	cmd.Flags().BoolVar(&quarantine, "quarantine", false, "list the incomplete events that are kept instead")
 	cmd.Flags().BoolVar(&kept, "kept", false, "list the selected events of results that came too late to count instead")
 	cmd.Flags().BoolVar(&summaries, "summaries", false, "list the summaries that streams keep instead")
-	cmd.MarkFlagsMutuallyExclusive("summaries", "quarantine", "kept")
+	cmd.MarkFlagsMutuallyExclusive("summaries", "kept")
 	cmd.MarkFlagsMutuallyExclusive("stream", "quarantine", "kept")
 	cmd.MarkFlagsMutuallyExclusive("from", "kept") // kept results stay on the stores
 	return cmd

@@ -17,7 +17,20 @@ Stage two cuts an event down once, when it writes its result. From there on the 
 | Does a summary say which candidates fired? | No | Marks can need tables that stage two has not set up, when the stages have different constants or releases |
 | May `stage2 move` change `keep`? | Yes, but keeping less needs `--force` | The move's trial compares which lines fire, so it would have passed a move that threw away every event's raw data |
 
-An incomplete event goes whole to quarantine. So a dead board that is not masked turns a busy stream into whole events until it is masked. Keeping only its summary would avoid that, but would leave nothing for the people who repair the board.
+## Two costs that had no bound
+
+**Quarantine.** At first an incomplete event went whole to quarantine, so that the people who repair a board would have it. But a dead board then turned a busy stream into whole events, at some 300 times the bytes. A budget of whole events would have lost the events beyond it, which the menu had selected. Now quarantine keeps what a whole event would have kept: the summary, unless a stream, a whole share or `debug` saves it. The experts still get those. The verdict is `incomplete` with `summaries` set, so no format changed. One case remains: an algorithm that fails on every event without the board sends them all to quarantine whole, as any storm of failures sends whole events to `debug`.
+
+**A judge task's memory.** A task held all its summaries until it wrote its result, and one summary can have 8 MiB. In a test with 250 MiB of them, it held 251 MiB, and now holds under 80. Only the last of these options was built.
+
+| Option | Against it |
+|---|---|
+| Judge the events again while writing | An algorithm that gave another answer the second time would fail the task for ever |
+| Judge and write in turns | A store ends a write that stays silent, so slow algorithms would fail the task for ever. A store's failure would also repeat all the judging |
+| Leave the other events undecided | Each further task would copy them all again |
+| **Put the summaries beyond 32 MiB in a nameless file** | A hot stream needs room on the farm's disks |
+
+The events in flight come on top of that: a pipeline's chunks, and a window of 64 events. Their number does not depend on the segment.
 
 ## The limit on a block
 

@@ -243,6 +243,7 @@ func (s *session) read(ctx context.Context, sc scope) {
 	s.poll(ctx, "quarantine", sc, parts, parseEvents, onBlocks("events", "--quarantine"))
 	if s.Summaries {
 		s.poll(ctx, "summaries", sc, parts, parseEvents, onBlocks("events", "--summaries"))
+		s.poll(ctx, "quarantined_summaries", sc, parts, parseEvents, onBlocks("events", "--quarantine", "--summaries"))
 	}
 }
 

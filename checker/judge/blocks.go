@@ -147,8 +147,8 @@ func (j *judge) tally(b record.Block) record.Block {
 		count(t.Streams, slices.DeleteFunc(slices.Clone(d.Streams), func(s string) bool { return s == beam.DebugStream }), n)
 		if hasSummary(d) {
 			t.Summaries += n
+			count(t.StreamSummaries, d.Summaries, n)
 		}
-		count(t.StreamSummaries, d.Summaries, n)
 		count(t.Prescaled, d.DroppedFrom, n)
 		count(t.Unexamined, d.Unexamined, n)
 		count(t.Quarantined, d.SelectedBy, n)

@@ -9,7 +9,7 @@ import (
 )
 
 func isSaved(d record.Decision) bool       { return d.Decision == "saved" }
-func isQuarantined(d record.Decision) bool { return d.Quarantined }
+func isQuarantined(d record.Decision) bool { return d.Quarantined && len(d.Summaries) == 0 }
 
 // heldIn lists the IDs in a run of blocks whose settled decision passes a test.
 func (j *judge) heldIn(firstBlock, lastBlock int, held func(record.Decision) bool) (ids []uint64) {
@@ -67,7 +67,7 @@ func (j *judge) checkEvent(p record.Poll, e record.Event, held func(record.Decis
 		sums[e.ID] = j.sentSums(e.ID, d)
 	}
 	switch {
-	case p.Command == "summaries":
+	case p.Command == "summaries" || p.Command == "quarantined_summaries":
 		j.checkSummary(p, e, d)
 	case !slices.Contains(sums[e.ID], e.SHA256) && d.Quarantined:
 		j.broke(Quarantine, "%s shows %+v, and what arrived has SHA-256 %s: %+v", j.name(p), e, sums[e.ID], d)

@@ -132,6 +132,7 @@ func Judge(r *record.Record) Verdict {
 	j.checkSummaryDecisions()
 	if j.Beam.Summaries {
 		j.checkEvents("summaries", hasSummary)
+		j.checkEvents("quarantined_summaries", hasQuarantinedSummary)
 	}
 	j.checkExports()
 	j.checkReplays()

@@ -8,8 +8,10 @@ import (
 	"valmont.example/kestrel-checker/record"
 )
 
-func hasSummary(d record.Decision) bool   { return len(d.Summaries) > 0 }
+func hasSummary(d record.Decision) bool   { return len(d.Summaries) > 0 && d.Reason != "incomplete" }
 func isSummarised(d record.Decision) bool { return d.Reason == "summarised" }
+
+func hasQuarantinedSummary(d record.Decision) bool { return len(d.Summaries) > 0 && d.Quarantined }
 
 // passedStageOne reports whether stage two has judged an event on which no algorithm failed.
 func passedStageOne(d record.Decision) bool {
@@ -39,6 +41,14 @@ func (j *judge) checkSummaryDecision(id uint64, d record.Decision) {
 		if slices.ContainsFunc(want, func(stream string) bool { return !slices.Contains(d.SelectedBy, stream) }) {
 			j.broke(Quarantine, "event %d is selected by %v, and got %+v", id, want, d)
 		}
+		// Quarantine keeps as much of the event as would have been kept if it were whole, and no more.
+		reason, _ := j.outcome(id, d)
+		if reason != "summarised" {
+			want = nil
+		}
+		if !slices.Equal(d.Summaries, want) && (len(d.Summaries) > 0 || d.Level == 0) {
+			j.broke(Quarantine, "quarantine should have only a summary of event %d for the streams %v, and got %+v", id, want, d)
+		}
 		return
 	}
 	if !slices.Equal(d.Summaries, want) {
@@ -57,13 +67,17 @@ func (j *judge) checkSummaryDecision(id uint64, d record.Decision) {
 
 // checkSummary checks one line of `events --summaries` against what was sent.
 func (j *judge) checkSummary(p record.Poll, e record.Event, d record.Decision) {
-	want := j.Beam.Summary(e.ID, j.menus[d.Menu], d.Summaries, d.Masked)
+	want := j.Beam.Summary(e.ID, j.menus[d.Menu], d.Summaries, slices.Concat(d.Masked, d.MissingBoards))
+	streams := e.Streams
+	if d.Quarantined {
+		streams = e.SelectedBy
+	}
 	got := maps.Clone(e.Tables)
 	maps.DeleteFunc(got, func(name string, rows int) bool { return rows == 0 && slices.Contains(e.FailedTables, name) })
 	switch {
 	case e.SHA256 != want.SHA256 || !maps.Equal(got, want.Tables) || !slices.Equal(e.FailedTables, want.FailedTables) || !slices.Equal(e.KeptBoards, want.Boards):
 		j.broke(Summarised, "%s shows %+v, and what was sent gives %+v", j.name(p), e, want)
-	case e.Menu != d.Menu || !slices.Equal(e.Masked, d.Masked) || !slices.Equal(e.Streams, d.Summaries) || e.Whole != isSaved(d):
+	case e.Menu != d.Menu || !slices.Equal(e.Masked, d.Masked) || !slices.Equal(streams, d.Summaries) || e.Whole != isSaved(d):
 		j.broke(Final, "%s shows %+v, whose settled decision is %+v", j.name(p), e, d)
 	}
 	if p.Phase == record.Settled && len(want.FailedTables) > 0 {

@@ -65,6 +65,13 @@ func TestViolationsOfSummariesAreCaught(t *testing.T) {
 				return slices.Equal(d.SelectedBy, []string{beam.BoardStream}) || slices.Equal(d.SelectedBy, []string{beam.TableStream})
 			}).Quarantined = false
 		}},
+		{"quarantine loses a summary", Kept, "quarantined_summaries at", func(r *record.Record) { dropFirst(&poll(r, "quarantined_summaries", settled).Events) }},
+		{"a summary in quarantine has other bytes", Summarised, "what was sent gives", func(r *record.Record) {
+			poll(r, "quarantined_summaries", settled).Events[0].SHA256 = "00"
+		}},
+		{"quarantine has an event whole in place of its summary", Quarantine, "should have only a summary", func(r *record.Record) {
+			decisionWhere(r, hasQuarantinedSummary).Summaries = nil
+		}},
 		{"a block miscounts its summaries", Blocks, "its decisions make it", func(r *record.Record) { fullBlock(r, settled).StreamSummaries[beam.BoardStream]++ }},
 		{"a replay passes over summaries in silence", Replays, "have only a summary", func(r *record.Record) { poll(r, "replay", settled).Replays[0].NotReplayable++ }},
 	})

@@ -347,7 +347,7 @@ const (
 
 // A Poll is one command and its output, which may be partial if it failed.
 type Poll struct {
-	Command               string // blocks, decisions, lookup, events, quarantine, summaries, export, replay, replay_files, good, lumi, lumi_of_old_files or audit
+	Command               string // blocks, decisions, lookup, events, quarantine, summaries, quarantined_summaries, export, replay, replay_files, good, lumi, lumi_of_old_files or audit
 	Phase                 Phase
 	From, Until           time.Time
 	FirstBlock, LastBlock int // the blocks asked for
@@ -469,6 +469,8 @@ type Event struct {
 	SHA256    string   `json:"sha256"`
 	Stores    []string `json:"stores"`
 	Masked    []int    `json:"masked_boards,omitempty"`
+	// SelectedBy comes only with --quarantine.
+	SelectedBy []string `json:"selected_by,omitempty"`
 
 	// These come only with --summaries.
 	Tables       map[string]int `json:"tables,omitempty"`

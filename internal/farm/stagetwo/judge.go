@@ -1,6 +1,7 @@
 package stagetwo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,6 +37,7 @@ type judging struct {
 	menus    []*menu.Menu     // for each sheet that has events to judge
 	boards   map[ids.Fill]int // by run
 	verdicts map[nodeapi.EventRef]judge.Judged
+	stash    stash // has the verdicts' summaries
 	crashes  crashesError
 	alone    byFill       // the suspects that have killed or held up a process
 	recheck  *judge.Case  // an event for the Rechecker, until it has its verdict
@@ -58,7 +60,8 @@ func (j *judging) judgeAll(ctx context.Context, undecided byFill) error {
 }
 
 func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit, error) {
-	j := &judging{Runner: r, task: task, boards: map[ids.Fill]int{}, verdicts: map[nodeapi.EventRef]judge.Judged{}}
+	j := &judging{Runner: r, task: task, boards: map[ids.Fill]int{}, verdicts: map[nodeapi.EventRef]judge.Judged{}, stash: stash{dir: r.Dir}}
+	defer j.stash.close()
 	undecided, err := j.open(ctx)
 	if err != nil {
 		return nodeapi.Commit{}, err
@@ -67,7 +70,7 @@ func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit,
 		r.events.Add(set.Len())
 	}
 	r.enter(model.Judging)
-	if err := j.judgeAll(ctx, undecided); err != nil {
+	if err := cmp.Or(j.judgeAll(ctx, undecided), j.stash.err); err != nil {
 		return nodeapi.Commit{}, err
 	}
 	if !task.ConfirmsAll(j.crashes, r.Node.Name()) {
@@ -173,7 +176,7 @@ func (j *judging) produce(ctx context.Context, undecided byFill, add func(judge.
 			j.recheck = new(c)
 			j.recheck.Data = slices.Clone(c.Data)
 		}
-		return add(c)
+		return cmp.Or(add(c), j.stash.err)
 	})
 }
 
@@ -191,6 +194,8 @@ func (j *judging) consume(judged judge.Judged) {
 	} else if judged.Panicked || judged.Fatal {
 		j.crashes = append(j.crashes, event)
 	}
+	j.stash.add(event, judged.Summary)
+	judged.Summary = nil
 	j.verdicts[event] = judged
 }
 

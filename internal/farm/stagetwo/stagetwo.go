@@ -68,6 +68,8 @@ type Config struct {
 	Control Ledger
 	Stores  Stores
 	Workers int
+	// Dir is the node's folder, in which a task sets aside the summaries that do not fit in memory.
+	Dir string
 	// Boards is the number in the site's detector.
 	Boards int
 	// Engines supplies the releases.

@@ -25,11 +25,11 @@ func (j *judging) resultFetcher(ctx context.Context, s *parcel.Sheet, m *menu.Me
 	// A kept result is for an expert who asks what a block lacks, so its events stay whole.
 	cutTo := func(id uint64) (boards parcel.Set, isCut bool) {
 		v, _ := s.Find(id)
-		if _, judged := j.verdicts[nodeapi.EventRef{Fill: s.Fill, ID: id}]; !judged || v.Reason != parcel.Summarised || j.task.Kept {
+		if _, judged := j.verdicts[nodeapi.EventRef{Fill: s.Fill, ID: id}]; !judged || !v.CutDown() || j.task.Kept {
 			return "", false
 		}
 		_, boards = m.Kept(v.Summaries)
-		return boards, true
+		return boards.Minus(parcel.SetOf(v.Boards...)), true
 	}
 	cutDown := func(stored parcel.Stored) parcel.Stored {
 		boards, isCut := cutTo(stored.ID)
@@ -43,6 +43,9 @@ func (j *judging) resultFetcher(ctx context.Context, s *parcel.Sheet, m *menu.Me
 		var unread []parcel.Stored
 		var toRead []uint64
 		for _, id := range window {
+			if most -= j.stash.bytesOf(nodeapi.EventRef{Fill: s.Fill, ID: id}); most < 0 {
+				return nil, errTooMuch
+			}
 			if boards, isCut := cutTo(id); isCut && boards.Empty() {
 				unread = append(unread, parcel.Stored{ID: id})
 			} else {
@@ -60,14 +63,14 @@ func (j *judging) resultFetcher(ctx context.Context, s *parcel.Sheet, m *menu.Me
 }
 
 // addSummaries gives the events the summaries that their judgements made.
-func (j *judging) addSummaries(s *parcel.Sheet, events []parcel.Stored) error {
+func (j *judging) addSummaries(s *parcel.Sheet, events []parcel.Stored) (err error) {
 	for i := range events {
 		e := &events[i]
 		if v, _ := s.Find(e.ID); v.Summaries.Empty() || len(e.Summary) > 0 {
 			continue
 		}
-		if e.Summary = j.verdicts[nodeapi.EventRef{Fill: s.Fill, ID: e.ID}].Summary; len(e.Summary) == 0 {
-			return fmt.Errorf("event %d of run %d is to have a summary, and its judgement made none", e.ID, s.Fill)
+		if e.Summary, err = j.stash.get(nodeapi.EventRef{Fill: s.Fill, ID: e.ID}); err != nil {
+			return fmt.Errorf("the summary of event %d of run %d: %w", e.ID, s.Fill, err)
 		}
 	}
 	return nil

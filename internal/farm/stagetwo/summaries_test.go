@@ -45,11 +45,12 @@ func TestEventsAreCutDownOnceAndThenCopied(t *testing.T) {
 			n.menu = menutest.Parse(t, menutest.Keeping(keep))
 			built := n.built(1, 0, span(0, 6), parcel.Parked, map[uint64]toy{1: pair, 2: wanted, 3: dud})
 			lacking := pair.View(1, 6).Fragment(0)
-			built.Sheet.Add(parcel.Verdict{Range: ids.One(6), Outcome: parcel.Outcome{Reason: parcel.Parked}, Boards: []uint16{1}, Held: true})
-			built.Events = append(built.Events, parcel.Stored{ID: 6, Data: lacking})
+			wantedLacking := wanted.View(1, 7).Fragment(0)
+			built.Sheet.Add(parcel.Verdict{Range: span(6, 8), Outcome: parcel.Outcome{Reason: parcel.Parked}, Boards: []uint16{1}, Held: true})
+			built.Events = append(built.Events, parcel.Stored{ID: 6, Data: lacking}, parcel.Stored{ID: 7, Data: wantedLacking})
 			result := do[nodeapi.Commit](n, toJudge(n.put(built)))
 			archive := do[nodeapi.Commit](n, nodeapi.Task{
-				Kind: nodeapi.Archive, Fill: 1, Cut: model.BlockCut{End: 7, Menu: n.menu.Version}, Inputs: []model.Source{{Segment: result.Segment, Stores: result.Stores}},
+				Kind: nodeapi.Archive, Fill: 1, Cut: model.BlockCut{End: 8, Menu: n.menu.Version}, Inputs: []model.Source{{Segment: result.Segment, Stores: result.Stores}},
 			})
 			both := saved
 			both.Summaries = menutest.Extra
@@ -58,12 +59,13 @@ func TestEventsAreCutDownOnceAndThenCopied(t *testing.T) {
 				o.expect(1, 1, summarised, false, data)
 				o.expect(1, 2, both, false, wanted.Bytes(1, 2))
 				o.expect(1, 3, failed, false, nil)
-				o.expect(1, 6, parcel.Outcome{Reason: parcel.Incomplete, Passed: menutest.Soft, Fired: menutest.Soft, Streams: menutest.Extra}, false, lacking)
-				if len(all) != 2 || all[1].Tables[0].At(0, 0) != 7 || all[2].Tables[0].At(0, 0) != 30 {
+				o.expect(1, 6, parcel.Outcome{Reason: parcel.Incomplete, Passed: menutest.Soft, Fired: menutest.Soft, Streams: menutest.Extra, Summaries: menutest.Extra}, false, []byte{})
+				o.expect(1, 7, parcel.Outcome{Reason: parcel.Incomplete, Passed: menutest.Hard, Fired: menutest.Hard, Streams: menutest.Physics.Union(menutest.Extra)}, false, wantedLacking)
+				if len(all) != 3 || all[6].Tables[0].At(0, 0) != 7 || all[1].Tables[0].At(0, 0) != 7 || all[2].Tables[0].At(0, 0) != 30 {
 					t.Errorf("%v has the summaries %+v", commit.Segment, all)
 				}
 			}
-			if c := archive.Counts; c.Summaries != 2 || c.Saved != 1 || c.Rejected != 6 || !slices.Equal(c.StreamSummaries, []uint64{2}) {
+			if c := archive.Counts; c.Summaries != 2 || c.Saved != 1 || c.Rejected != 7 || !slices.Equal(c.StreamSummaries, []uint64{2}) {
 				t.Errorf("the block counts %+v", c)
 			}
 		})

@@ -80,7 +80,7 @@ func (c *Counts) count(v *Verdict) {
 		addBits(&c.Prescaled, v.Streams, n)
 	}
 	addBits(&c.Unexamined, v.Unexamined, n)
-	if !v.Summaries.Empty() {
+	if !v.Summaries.Empty() && v.Reason != Incomplete {
 		c.Summaries += n
 		addBits(&c.StreamSummaries, v.Summaries, n)
 	}

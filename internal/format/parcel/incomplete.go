@@ -36,15 +36,23 @@ func (s *Sheet) Boards(stored Stored) (boards int) {
 }
 
 // Finish turns the menu's final outcome for an event into the verdict that is recorded. An event that lacks boards
-// becomes Incomplete, and goes to quarantine if the menu would have saved or summarised it. It has no summary then.
+// becomes Incomplete, and goes to quarantine if the menu would have saved or summarised it. Quarantine keeps it
+// whole in the first case, and its summary in the second, so a dead board never makes the stores fill faster.
 func (v *Verdict) Finish() {
 	if v.Held = v.Reason.Decision() == DecisionSaved || v.Reason == Summarised; len(v.Boards) == 0 {
 		return
 	}
-	v.Streams, v.Summaries = v.Streams.Union(v.Summaries), ""
+	if v.Streams = v.Streams.Union(v.Summaries); v.Reason != Summarised {
+		v.Summaries = ""
+	}
 	if v.Reason = Incomplete; !v.Held {
 		v.Streams, v.Unexamined = "", v.Unexamined.Union(v.Streams) // a prescale kept it from their second stage
 	}
+}
+
+// CutDown reports whether only a summary of the event is kept, be it for its streams or in quarantine.
+func (o Outcome) CutDown() bool {
+	return o.Reason == Summarised || o.Reason == Incomplete && !o.Summaries.Empty()
 }
 
 // WithSamples returns a judged sheet that also quarantines some incomplete events which the menu did not select, as

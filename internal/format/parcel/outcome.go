@@ -95,6 +95,7 @@ type Outcome struct {
 	// Unexamined holds the streams that have a line which was not allowed to see the event.
 	Unexamined Set
 	// Summaries holds the streams that keep a summary of the event. The event has a summary unless this is empty, and
-	// is then Summarised, Saved or Debug. Such a stream is in Streams too if the event is in its whole share.
+	// is then Summarised, Saved or Debug. Such a stream is in Streams too if the event is in its whole share. The event
+	// may also be Incomplete. Its summary is then in quarantine, and is not counted or read as one of those streams'.
 	Summaries Set
 }

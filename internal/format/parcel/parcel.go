@@ -12,8 +12,8 @@ import (
 // Stored is what a segment holds of one event.
 type Stored struct {
 	ID uint64
-	// Data is the whole event. For an Incomplete event it has the fragments that arrived, and for a Summarised one those
-	// of the boards that its streams keep.
+	// Data is the whole event. For an Incomplete event it has the fragments that arrived, and for one that is cut down
+	// to its summary, those of the boards that its streams keep.
 	Data []byte
 	// Summary is empty unless the event's verdict has Summaries. Package summary decodes it.
 	Summary []byte

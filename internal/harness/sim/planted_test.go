@@ -143,7 +143,7 @@ var plantedBugs = []plantedBug{
 	{"a summary is written twice", "farm/stagetwo/copy.go", "events, bytes, from = nil, 0, end", "if n := len(events); n > 0 && events[n-1].Summary != nil { p.Events = append(events, events[n-1]) }; events, bytes, from = nil, 0, end"},
 	{"a summary goes to another event", "farm/stagetwo/summaries.go", "return events, j.addSummaries(s, events)", "err = j.addSummaries(s, events); if len(events) > 1 && events[0].Summary != nil && events[1].Summary != nil { events[1].Summary = events[0].Summary }; return events, err"},
 	{"a summary has another board", "farm/stagetwo/summaries.go", "boards.Minus(s.Masked)", "parcel.SetOf(min(boards.Len(), 0)).Minus(s.Masked)"},
-	{"the whole share is cut down", "farm/stagetwo/summaries.go", "v.Reason != parcel.Summarised", "v.Summaries.Empty() || !v.Streams.Minus(v.Summaries).Empty()"},
+	{"the whole share is cut down", "farm/stagetwo/summaries.go", "!v.CutDown()", "v.Summaries.Empty() || !v.Streams.Minus(v.Summaries).Empty()"},
 	{"a summarised event is rejected by stage two as well", "farm/stagetwo/sheets.go", "v.Finish()", "if v.Finish(); v.Reason == parcel.Summarised { v.Reason = parcel.Stage2 }"},
 
 	// These undo the fixes of bugs that the simulation found.

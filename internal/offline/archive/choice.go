@@ -25,22 +25,28 @@ func Stream(name string) Choice {
 	case KeptEvents:
 		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Held }}
 	case QuarantineStream:
-		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Reason == parcel.Incomplete && v.Held }}
+		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool {
+			return v.Reason == parcel.Incomplete && v.Held && !v.CutDown()
+		}}
 	}
 	return Choice{wants: func(m *menu.Menu, v *parcel.Verdict) bool {
 		return v.Reason.Decision() == parcel.DecisionSaved && slices.Contains(Streams(m, v.Outcome), name)
 	}}
 }
 
-// Summaries chooses the events of which a stream keeps a summary. The empty name stands for every stream.
+// Summaries chooses the events of which a stream keeps a summary. The empty name stands for every stream but
+// quarantine, which has all the summaries of incomplete events.
 func Summaries(name string) Choice {
+	if name == QuarantineStream {
+		return Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool { return v.Reason == parcel.Incomplete && v.CutDown() }}
+	}
 	return Choice{wants: func(m *menu.Menu, v *parcel.Verdict) bool {
-		return !v.Summaries.Empty() && (name == "" || v.Summaries.Has(m.StreamNumber(name)))
+		return !v.Summaries.Empty() && v.Reason != parcel.Incomplete && (name == "" || v.Summaries.Has(m.StreamNumber(name)))
 	}}
 }
 
 // Rows chooses the events that a table of a stream has. Under a menu in which the stream has `keep`, those are its
-// summaries. Otherwise Rows is Stream.
+// summaries. Quarantine has both whole events and summaries. Otherwise Rows is Stream.
 func Rows(name string) Choice {
 	whole, summaries := Stream(name), Summaries(name)
 	return Choice{wants: func(m *menu.Menu, v *parcel.Verdict) bool {
@@ -50,7 +56,7 @@ func Rows(name string) Choice {
 
 // Whole narrows a choice to the events that are not merely summarised.
 func (c Choice) Whole() Choice {
-	return Choice{most: c.most, wants: func(m *menu.Menu, v *parcel.Verdict) bool { return v.Reason != parcel.Summarised && c.wants(m, v) }}
+	return Choice{most: c.most, wants: func(m *menu.Menu, v *parcel.Verdict) bool { return !v.CutDown() && c.wants(m, v) }}
 }
 
 // Passing narrows a choice to the events that passed a line's stage one. An empty name leaves it as it is.

@@ -62,7 +62,7 @@ func (r *Reader) storedBoards(ctx context.Context, run ids.Run) (boards int, err
 
 func (r *Reader) blockBoards(ctx context.Context, b model.Block, whole bool) (boards int, err error) {
 	held := Choice{wants: func(_ *menu.Menu, v *parcel.Verdict) bool {
-		return v.Held && v.Reason != parcel.Summarised && whole == (len(v.Boards) == 0)
+		return v.Held && !v.CutDown() && whole == (len(v.Boards) == 0)
 	}}
 	c, err := r.Read(ctx, b, held.First(1))
 	if err != nil {

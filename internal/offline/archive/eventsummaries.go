@@ -18,7 +18,7 @@ import (
 type Summarised struct {
 	Tables       map[string]int `json:"tables"` // the number of rows in each
 	FailedTables []string       `json:"failed_tables,omitempty"`
-	// KeptBoards has the boards that its streams keep, but for those that are masked.
+	// KeptBoards has the boards that its streams keep, but for those that are masked or missing.
 	KeptBoards parcel.Set `json:"kept_boards,omitempty"`
 	// Whole means that the event is saved too.
 	Whole bool `json:"whole"`
@@ -36,10 +36,13 @@ func (l *lister) describeSummary(stored parcel.Stored) (Event, error) {
 	if err := u.Unpack(stored, &share.Sheet, share.Menu, &menu.Keep{Tables: tables, Boards: boards}, l.boards); err != nil {
 		return Event{}, err
 	}
-	boards = boards.Minus(share.Sheet.Masked)
+	boards = boards.Minus(share.Sheet.Masked).Minus(parcel.SetOf(v.Boards...))
 	e := l.outline(stored.ID, &v, share, parcel.AppendFragments(slices.Clip(stored.Summary), &u.Event, boards))
 	e.Streams, e.Fragments = share.Menu.StreamNames(v.Summaries), boards.Len()
-	e.Summarised = &Summarised{Tables: map[string]int{}, KeptBoards: boards, Whole: v.Reason != parcel.Summarised}
+	if v.Reason == parcel.Incomplete {
+		e.Streams, e.SelectedBy, e.Boards = []string{QuarantineStream}, e.Streams, v.Boards
+	}
+	e.Summarised = &Summarised{Tables: map[string]int{}, KeptBoards: boards, Whole: !v.CutDown()}
 	for number := range tables.All() {
 		if t, name := u.Find(number), share.Menu.KeptTables[number].Name; t.Failed {
 			e.FailedTables = append(e.FailedTables, name)
@@ -58,7 +61,7 @@ type Unpacked struct {
 }
 
 // Unpack replaces u with a stored event of a sheet, whose detector has that many boards. It fails unless the event has
-// every table that keep names, and every such board that is not masked.
+// every table that keep names, and every such board that is neither masked nor named as missing by its verdict.
 func (u *Unpacked) Unpack(stored parcel.Stored, sheet *parcel.Sheet, m *menu.Menu, keep *menu.Keep, boards int) error {
 	if err := u.Decode(stored.Summary); err != nil {
 		return fmt.Errorf("event %d: %w", stored.ID, err)
@@ -75,7 +78,9 @@ func (u *Unpacked) Unpack(stored parcel.Stored, sheet *parcel.Sheet, m *menu.Men
 	sheet.Mask(u.Event.Offsets)
 	for board := range keep.Boards.All() {
 		if u.Event.Fragment(board) == nil && board < boards && !sheet.Masked.Has(board) {
-			return fmt.Errorf("the summary of event %d lacks board %d", stored.ID, board)
+			if v, _ := sheet.Find(stored.ID); !slices.Contains(v.Boards, uint16(board)) {
+				return fmt.Errorf("the summary of event %d lacks board %d", stored.ID, board)
+			}
 		}
 	}
 	return nil

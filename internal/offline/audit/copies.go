@@ -84,7 +84,7 @@ func (b *blockAudit) checkBytes(store string, stored parcel.Stored, first digest
 	}
 	v, setting := b.verdict(stored.ID)
 	e, _ := event.Parse((&parcel.Sheet{Fill: b.block.Fill, Verdicts: []parcel.Verdict{v}}).AsBuilt(stored).Data, uint32(b.block.Fill), stored.ID, b.detector.Boards)
-	m, cutDown := b.menusOf[setting], v.Reason == parcel.Summarised
+	m, cutDown := b.menusOf[setting], v.CutDown()
 	if !b.checkSummary(store, stored, &e, &v, m) || cutDown && !b.checkKeptBoards(store, &e, &v, setting, m) {
 		return
 	}

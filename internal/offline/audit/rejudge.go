@@ -55,7 +55,7 @@ func (b *shareAudit) asBuilt(id uint64, missing []uint16) []byte {
 // stored gives the events that are held with all their fragments, from any of the stores.
 func (b *shareAudit) stored(ctx context.Context, stores []string) parcel.Events {
 	return func(add func(parcel.Stored) error) error {
-		held := b.sheet.Select(func(v *parcel.Verdict) bool { return v.Held && v.Reason != parcel.Summarised })
+		held := b.sheet.Select(func(v *parcel.Verdict) bool { return v.Held && !v.CutDown() })
 		if len(stores) == 0 || len(held) == 0 {
 			return nil
 		}

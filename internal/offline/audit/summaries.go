@@ -21,7 +21,10 @@ func hasSummary(v *parcel.Verdict) bool { return !v.Summaries.Empty() }
 func (b *shareAudit) checkRouting(v *parcel.Verdict) {
 	summarised := v.Reason == parcel.Summarised
 	switch {
-	case !summarised && !hasSummary(v) && (!b.menu.KeepsSummaries() || v.Fired.Empty() || v.Reason == parcel.Incomplete):
+	case v.Reason == parcel.Incomplete:
+		b.checkQuarantined(v)
+		return
+	case !summarised && !hasSummary(v) && (!b.menu.KeepsSummaries() || v.Fired.Empty()):
 		return
 	case !summarised && v.Reason.Decision() != parcel.DecisionSaved:
 		b.violate("events %v are rejected as %v, and yet have a summary or a line that fired", v.Range, v.Reason)
@@ -37,6 +40,16 @@ func (b *shareAudit) checkRouting(v *parcel.Verdict) {
 			b.violate("event %d has a summary for streams %v, and its lines give one to %v", id, b.menu.StreamNames(v.Summaries), b.menu.StreamNames(summaries))
 		} else if whole != v.Streams {
 			b.violate("event %d is saved whole to streams %v, and its lines and the whole shares give %v", id, b.menu.StreamNames(v.Streams), b.menu.StreamNames(whole))
+		}
+	}
+}
+
+// checkQuarantined makes sure that an incomplete event is cut down to its summary only if a whole one would have been.
+func (b *shareAudit) checkQuarantined(v *parcel.Verdict) {
+	fired, inBlock := v.Fired.Intersect(b.menu.AllLines()), v.Clip(b.block.Range())
+	for id := inBlock.First; id < inBlock.End && hasSummary(v); id++ {
+		if whole, summaries := b.menu.Route(fired, b.block.Fill, id); !whole.Empty() || !v.Failed.Empty() || summaries != v.Summaries {
+			b.violate("quarantine has only a summary of event %d, for streams %v, which is not what its lines keep", id, b.menu.StreamNames(v.Summaries))
 		}
 	}
 }
@@ -83,7 +96,7 @@ func (b *blockAudit) checkKeptBoards(store string, e *event.Event, v *parcel.Ver
 		return true
 	}
 	_, want := m.Kept(v.Summaries)
-	want = want.Minus(setting.Masked)
+	want = want.Minus(setting.Masked).Minus(parcel.SetOf(v.Boards...))
 	has := parcel.SetBelow(b.detector.Boards).Minus(parcel.SetOf(e.Missing()...))
 	if has != want || e.Size() != len(e.Data) {
 		b.violate("the summary of event %d on %s has boards %s in %d bytes, and its streams keep %s", e.ID, store, archive.BoardSetText(has), len(e.Data), archive.BoardSetText(want))

@@ -35,6 +35,10 @@ func runWithSummaries(t *testing.T) *archivetest.Run {
 	return run.Copy()
 }
 
+func isQuarantinedSummary(v *parcel.Verdict) bool {
+	return v.Reason == parcel.Incomplete && v.CutDown()
+}
+
 func TestSoundSummariesPass(t *testing.T) {
 	run := runWithSummaries(t)
 	seeded := config(run, run.Serve(t))
@@ -45,7 +49,11 @@ func TestSoundSummariesPass(t *testing.T) {
 	if r.Found > 0 || r.Copies != 2*r.Kept || n.Summaries < 100 || n.Streams["scouting"] == 0 || r.Kept <= n.Saved+n.Incomplete {
 		t.Errorf("%+v", r)
 	}
-	if r := mustRun(t, unseeded); r.Found > 0 || r.Rejudged != n.Saved+n.Incomplete {
+	var cutDown uint64
+	for _, b := range run.Blocks {
+		cutDown += b.Sheet.Select(isQuarantinedSummary).Len()
+	}
+	if r := mustRun(t, unseeded); r.Found > 0 || cutDown == 0 || r.Rejudged != n.Saved+n.Incomplete-cutDown {
 		t.Errorf("with no seed: %+v", r)
 	}
 }
@@ -86,12 +94,15 @@ func TestWrongSummariesAreFound(t *testing.T) {
 		"doubled":                {spoil: at(parcel.Summarised, func(b *block, i int) { b.Events = slices.Insert(b.Events, i, b.Events[i]) }), want: "twice"},
 		"not held":               {spoil: flip(parcel.Summarised, func(v *parcel.Verdict) { v.Held = false }), want: "no summary of them is held"},
 		"of a quarantined event": {spoil: at(parcel.Incomplete, func(b *block, i int) { b.Events[i].Summary = summary.Begin(nil, 0) }), want: "which no stream keeps"},
-		"cut short":              {spoil: at(parcel.Summarised, func(b *block, i int) { b.Events[i].Summary = b.Events[i].Summary[:9] }), want: "is malformed"},
-		"a table short":          {spoil: edit(parcel.Summarised, func(s *summary.Summary) { s.Tables = s.Tables[1:] }), want: "does not have the tables"},
-		"a table failed":         {spoil: edit(parcel.Summarised, func(s *summary.Summary) { s.Tables[0].Failed = true }), want: "does not have the tables"},
-		"another time":           {spoil: edit(parcel.Summarised, func(s *summary.Summary) { s.BeamNs++ }), want: "another beam time"},
-		"a wrong value":          {spoil: edit(parcel.Summarised, changeValue), want: "another summary", needsSeed: true},
-		"a wrong value, saved":   {spoil: edit(parcel.Saved, changeValue), want: "another summary"},
+		"all that quarantine has of a saved event": {spoil: flip(parcel.Saved, func(v *parcel.Verdict) {
+			v.Reason, v.Boards = parcel.Incomplete, []uint16{9}
+		}), want: "which is not what its lines keep"},
+		"cut short":            {spoil: at(parcel.Summarised, func(b *block, i int) { b.Events[i].Summary = b.Events[i].Summary[:9] }), want: "is malformed"},
+		"a table short":        {spoil: edit(parcel.Summarised, func(s *summary.Summary) { s.Tables = s.Tables[1:] }), want: "does not have the tables"},
+		"a table failed":       {spoil: edit(parcel.Summarised, func(s *summary.Summary) { s.Tables[0].Failed = true }), want: "does not have the tables"},
+		"another time":         {spoil: edit(parcel.Summarised, func(s *summary.Summary) { s.BeamNs++ }), want: "another beam time"},
+		"a wrong value":        {spoil: edit(parcel.Summarised, changeValue), want: "another summary", needsSeed: true},
+		"a wrong value, saved": {spoil: edit(parcel.Saved, changeValue), want: "another summary"},
 		"a board short": {spoil: at(parcel.Summarised, func(b *block, i int) {
 			e, _ := event.Parse(b.Events[i].Data, archivetest.Number, b.Events[i].ID, 24)
 			b.Events[i].Data = e.Fragment(3)

@@ -121,7 +121,7 @@ func (all kinds) ofBatch(known [][][]byte, columns []column, rows []*row) [][][]
 // valuesOf returns those values by column, or nil if they are not remembered.
 func (all kinds) valuesOf(columns []column, r *row) [][]byte {
 	const mostKinds = 256
-	if r == nil || r.Summaries.Empty() {
+	if r == nil || r.Summaries.Empty() || r.Reason == parcel.Incomplete {
 		return nil
 	}
 	known := all[kind{r.sheet, r.Outcome}]

@@ -111,7 +111,7 @@ type Failure struct {
 
 func (all Failures) note(r *row) {
 	for i, f := range r.found {
-		if f.failure != "" {
+		if f.failure != "" && f.failure != leftOut {
 			all.add(Failures{r.menu.Algorithms[i].Name: {1, r.id, f.failure}})
 		}
 	}

@@ -155,6 +155,9 @@ func (e *exporter) readEvents(ctx context.Context, contents *archive.Contents, s
 		return e.Reader.Scan(ctx, contents, share.Sheet.IDs())(func(stored parcel.Stored) error {
 			r := &row{block: &contents.Block, sheet: &share.Sheet, menu: m, id: stored.ID, offsetNs: e.offsetNs}
 			rows, stored = append(rows, r), r.sheet.AsBuilt(stored)
+			if r.Verdict, _ = r.sheet.Find(stored.ID); e.Stream == archive.QuarantineStream && r.CutDown() {
+				return e.fillQuarantinedSummary(r, stored)
+			}
 			if err := e.fillRow(r, stored); err != nil || ask == nil {
 				return err
 			}
@@ -173,7 +176,6 @@ func (e *exporter) readEvents(ctx context.Context, contents *archive.Contents, s
 
 // fillRow sets all that needs no algorithm.
 func (e *exporter) fillRow(r *row, stored parcel.Stored) error {
-	r.Verdict, _ = r.sheet.Find(stored.ID)
 	parsed, _ := event.Parse(stored.Data, uint32(r.sheet.Fill), stored.ID, e.boards)
 	if missing := r.sheet.Mask(parsed.Offsets); len(missing) > 0 && r.Reason != parcel.Incomplete {
 		return fmt.Errorf("saved event %d lacks boards %v", r.id, missing)
@@ -198,7 +200,7 @@ func (r *row) lineWeight(line int) float64 {
 		return 0
 	}
 	weight := r.weight * float64(r.menu.Lines[line].Sample)
-	if r.menu.keep == nil && !r.Summaries.Empty() {
+	if r.menu.keep == nil && !r.Summaries.Empty() && r.Reason != parcel.Incomplete {
 		weight *= r.menu.WholeWeight(line, r.Streams)
 	}
 	return weight

@@ -65,11 +65,16 @@ func (e *exporter) summaryMenu(ctx context.Context, version string) (*indexedMen
 // also says which of them each row has, since a board that was left out must not be taken for a masked one.
 func (e *exporter) addBoardColumns(all *schema) error {
 	asked, kept, anyWhole := parcel.SetOf(e.Payloads...), parcel.Set(""), false
+	quarantinesSummaries := e.Stream == archive.QuarantineStream && slices.ContainsFunc(e.ordered, (*menu.Menu).KeepsSummaries)
 	for _, m := range e.ordered {
 		if keep := e.menus[m.Version].keep; keep != nil {
 			kept = kept.Union(keep.Boards)
 		} else {
 			anyWhole = true
+		}
+		if quarantinesSummaries {
+			_, boards := m.Kept(parcel.SetBelow(len(m.Streams)))
+			kept = kept.Union(boards)
 		}
 	}
 	if lacking := asked.Minus(kept); !anyWhole && !e.forAnyMenu && !lacking.Empty() {
@@ -83,6 +88,11 @@ func (e *exporter) addBoardColumns(all *schema) error {
 		columns := boardColumns("kept_boards", func(r *row) parcel.Set { return e.payloadsUnder(r.menu).Minus(r.sheet.Masked) })
 		columns[1].always = e.payloads != kept || slices.ContainsFunc(e.ordered, func(m *menu.Menu) bool { return e.payloadsUnder(e.menus[m.Version]) != kept })
 		all.add("", ofKind(columns))
+	}
+	if quarantinesSummaries {
+		columns := append(boardColumns("kept_boards", e.boardsInQuarantine), scalar("summary_only", func(r *row) bool { return r.CutDown() }))
+		columns[1].always, columns[2].always = !e.payloads.Empty(), true
+		all.add("", columns)
 	}
 	for board := range e.payloads.All() {
 		columns := payloadColumns(board)
@@ -129,6 +139,38 @@ func (e *exporter) readSummaryRows(ctx context.Context, contents *archive.Conten
 	})
 	return rows, err
 }
+
+// boardsInQuarantine returns those of the boards with columns that an incomplete event's row has.
+func (e *exporter) boardsInQuarantine(r *row) parcel.Set {
+	boards := e.payloads
+	if r.CutDown() {
+		_, boards = r.menu.Kept(r.Summaries)
+	}
+	return boards.Minus(r.sheet.Masked).Minus(parcel.SetOf(r.Boards...))
+}
+
+// fillQuarantinedSummary makes the row of an incomplete event that is cut down to its summary. The row is among those of
+// whole events, so the algorithms whose tables it lacks have columns too. They are marked as failed.
+func (e *exporter) fillQuarantinedSummary(r *row, stored parcel.Stored) error {
+	m, keep := r.menu, &menu.Keep{}
+	keep.Tables, keep.Boards = m.Kept(r.Summaries)
+	var unpacked archive.Unpacked
+	if err := unpacked.Unpack(stored, r.sheet, m.Menu, keep, e.boards); err != nil {
+		return err
+	}
+	r.beamNs, r.weight = unpacked.BeamNs-r.offsetNs, m.Weight(r.Passed, r.sheet.Level)
+	r.found = slices.Repeat([]found{{failure: leftOut}}, len(m.Algorithms))
+	for number := range keep.Tables.All() {
+		t := unpacked.Find(number)
+		values := make([]byte, 0, len(t.Values))
+		r.found[m.algorithm(m.KeptTables[number].Name)] = foundIn(t, &values)
+	}
+	r.copyPayloads(&unpacked.Event, keep.Boards)
+	return nil
+}
+
+// leftOut is the failure of a table that a summary in quarantine does not have. It is no fault, so it is not reported.
+const leftOut = "no stream that selected the event keeps this table"
 
 // foundIn copies a table's values to the spare part of memory, which it replaces if that is too small.
 func foundIn(t *summary.Table, memory *[]byte) found {

@@ -128,6 +128,49 @@ func TestWholeEventsOfAStreamWithSummariesStandForAllOfIt(t *testing.T) {
 	}
 }
 
+func TestADeadBoardLeavesNoMoreInQuarantineThanTheStreamsKeep(t *testing.T) {
+	inQuarantine := func(keep string) (_ *archivetest.Cluster, _ map[string]map[uint64]string, bytes int) {
+		sc := archivetest.Scenario()
+		sc.Bad.Missing = 0.9
+		run, err := archivetest.TakeUnder(sc, archivetest.TakeKeeping(t, keep).Menus, func(int) int { return 0 })
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, b := range run.Blocks {
+			for _, e := range b.Events {
+				if v, _ := b.Sheet.Find(e.ID); v.Reason == parcel.Incomplete && v.Streams == parcel.SetOf(run.Menus[0].StreamNumber("muons")) {
+					bytes += e.Bytes()
+				}
+			}
+		}
+		c := run.Serve(t)
+		return c, exportColumns(t, c, func(c *export.Config) { c.Stream, c.Payloads = "quarantine", []int{22} }), bytes
+	}
+	_, twin, wholeBytes := inQuarantine("")
+	c, got, bytes := inQuarantine(", keep: {tables: [dimuons, muons], boards: 22}")
+	if bytes == 0 || bytes > wholeBytes/4 {
+		t.Errorf("quarantine has %d bytes for the stream, and %d if it saves whole events", bytes, wholeBytes)
+	}
+	for _, name := range []string{"event", "beam_ns", "missing_boards", "dimuons_mass", "muons_pt", "failed_muons", "payload_22", "weight_jpsi", "stream_muons"} {
+		if len(got[name]) < 20 || !reflect.DeepEqual(got[name], twin[name]) {
+			t.Errorf("column %s has %v, and the twin's %v", name, got[name], twin[name])
+		}
+	}
+	ofStream, summaries := exportColumns(t, c, nil), uint64(0)
+	for id, only := range got["summary_only"] {
+		if only == "true" {
+			summaries++
+		}
+		if only == "true" && got["failed_tracks"][id] != "true" || ofStream["event"][id] != "" || (got["kept_boards"][id] == "[]") != (got["n_payload_22"][id] == "0") {
+			t.Errorf("incomplete event %d is among its stream's rows, or seems to have what was left out", id)
+		}
+	}
+	tally, err := replay.Cluster(t.Context(), c.Reader, archivetest.Number, ids.Range{End: 9}, "quarantine", replay.Options{Workers: 1})
+	if err != nil || summaries == 0 || tally.NotReplayable != summaries || tally.Events+summaries != uint64(len(got["event"])) || tally.Differing > 0 {
+		t.Errorf("quarantine has %d summaries, and replay gives %+v: %v", summaries, tally, err)
+	}
+}
+
 func TestASummaryThatLacksWhatItsStreamKeepsIsNotExported(t *testing.T) {
 	for want, spoil := range map[string]func(*parcel.Stored){
 		"lacks board 22":          func(e *parcel.Stored) { e.Data = nil },

@@ -38,6 +38,11 @@ func Cluster(ctx context.Context, r *archive.Reader, run ids.Run, blocks ids.Ran
 				return Tally{}, err
 			}
 			block := Tally{Destroyed: archive.Destroyed(b)}
+			if stream == archive.QuarantineStream { // whose summaries the ledger does not count apart
+				if block.NotReplayable, err = summariesInQuarantine(ctx, r, b); err != nil {
+					return block, err
+				}
+			}
 			for _, share := range c.Shares {
 				tally, err := j.Compare(ctx, share.Menu.Text, &share.Sheet, r.Scan(ctx, c, share.Sheet.IDs()))
 				tally.NotReplayable = summariesIn(share.Counts, share.Menu, stream) - summariesIn(share.Sheet.Counts(), share.Menu, stream)
@@ -62,6 +67,17 @@ func summariesIn(c parcel.Counts, m *menu.Menu, stream string) uint64 {
 		return c.Summaries
 	}
 	return 0
+}
+
+func summariesInQuarantine(ctx context.Context, r *archive.Reader, b model.Block) (n uint64, _ error) {
+	c, err := r.Read(ctx, b, archive.Summaries(archive.QuarantineStream))
+	if err != nil {
+		return 0, err
+	}
+	for _, share := range c.Shares {
+		n += share.Sheet.IDs().Len()
+	}
+	return n, nil
 }
 
 // Files replays raw files, which must all be of one detector.

@@ -105,10 +105,10 @@ func (t *taker) block(cut model.BlockCut, m *menu.Menu) Block {
 			evaluator.Fatal = parcel.SetOf(slices.IndexFunc(m.Algorithms, func(s trigger.Spec) bool { return s.Name == "trap" }))
 		}
 		v.Outcome = evaluator.Full(&e, b.Sheet.Setting)
-		if v.Finish(); !whole {
+		if v.Finish(); !whole && !v.CutDown() {
 			v.Held = true
 			b.Events = append(b.Events, parcel.Stored{ID: id, Data: slices.Clone(data)})
-		} else if _, boards := m.Kept(v.Summaries); v.Reason == parcel.Summarised {
+		} else if _, boards := m.Kept(v.Summaries); v.CutDown() {
 			b.Events = append(b.Events, parcel.Stored{ID: id, Data: parcel.AppendFragments(nil, &e, boards), Summary: evaluator.Summary(e.BeamTime())})
 		} else if v.Held {
 			b.Events = append(b.Events, parcel.Stored{ID: id, Data: e.AppendTo(nil), Summary: evaluator.Summary(e.BeamTime())})
