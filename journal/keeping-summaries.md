@@ -38,7 +38,7 @@ A segment's sheets and index could have 256 MiB together, which we estimate at 3
 
 ## Measurements
 
-All were made on three cores of a machine whose load average was between 47 and 240, so the times are long and noisy.
+Unless they say otherwise, they were made on three cores of a machine whose load average was between 47 and 240, so the times are long and noisy.
 
 **Real CMS muons**, 14,000 events, with three farm nodes killed and a rack of stores wiped. A twin saved the stream whole.
 
@@ -50,7 +50,7 @@ All were made on three cores of a machine whose load average was between 47 and 
 
 pyarrow found all 63 shared columns equal, in the export and from the transferred copy, leaving aside `menu` and `saved_whole`. uproot was not to be had, so ROOT files were read only with groot, in the package's tests.
 
-**`heavy-output.yaml`** at 3,000 events a second, in turns. It took 5.12, 4.60 and 5.26 CPU-s/GB without summaries, and 4.99, 4.97 and 4.81 with them. The difference is below the noise of about 7%. At that rate much of the time is fixed cost, so this does not show the cost at the scenario's own 20,000.
+**`heavy-output.yaml`** at 3,000 events a second, in turns. It took 5.12, 4.60 and 5.26 CPU-s/GB without summaries, and 4.99, 4.97 and 4.81 with them. The difference is below the noise of about 7%. At that rate much of the time is fixed cost. So it was run again at its own 20,000, in turns, on an idle machine of 32 cores. It took 2.115, 2.089 and 1.983 CPU-s/GB without summaries, and 2.011, 2.205 and 2.076 with them, and all six fills passed. The means differ by 1.7%, which is within the noise, and the aim was at most 10%.
 
 **Archiving** a million summaries from 2,000 results in memory takes 1.2 s, and holds 13.6 MB (`BenchmarkArchiveSummaries`). The writer used to fetch 64 events at a time. Its window now doubles while the events are small, and falls back if a fetch passes 16 MiB. The first rule let a window reach a whole parcel's size, which an existing test caught.
 
@@ -63,4 +63,27 @@ pyarrow found all 63 shared columns equal, in the export and from the transferre
 | The windows share the decoded index, and the lines' columns are encoded once for each kind of verdict | 450,000 to 491,000 | 261,000 to 276,000 |
 | The shared index is in chunks, and a row remembers its last algorithm | 537,000 | 294,000 |
 
-The first step was quadratic, since every window went through the whole block's IDs and index. We expected the third step to save a third of the time, and the noise hid whatever it gained. The aim of a million rows a second is not met on three cores, even after [two more steps](checks/summaries.md#the-speed-of-an-export), and has not been measured on more. The part that cannot run in parallel is the decoding of the verdicts, at about 0.5 s for each million. Over half of Parquet's time goes to zstd and to boxing values for its library.
+The first step was quadratic, since every window went through the whole block's IDs and index. We expected the third step to save a third of the time, and the noise hid whatever it gained. [Two more steps](checks/summaries.md#the-speed-of-an-export) followed. The part that cannot run in parallel is the decoding of the verdicts, at about 0.5 s for each million. Over half of Parquet's time goes to zstd and to boxing values for its library.
+
+A last round ran on three cores of the idle machine. It made four changes together, which were not timed apart. Sets that are in step are intersected without searches, and so is the index read. A candidate's column is found once for a batch, and not by name for each row. Parquet's row groups reuse their buffers.
+
+| | ROOT, rows/s | Parquet, rows/s | Parquet, bytes a row |
+|---|---|---|---|
+| Before, three runs | 831,000 to 981,000 | 480,000 to 486,000 | |
+| **After**, three runs of ROOT and one of Parquet | 1,031,000 to 1,106,000 | 568,000 | 91 |
+| With zstd's fastest level, three runs | | 579,000 to 657,000 | 122 |
+| With Snappy, one run | | 684,000 | 157 |
+
+So ROOT meets the aim of a million rows a second, and **Parquet does not** on three cores. More cores were not tried. We guessed that measured values shrink as little at one level as at another, and that was wrong: the fastest level gains a tenth in speed for files a third larger, so the default stays. Even Snappy is far from the aim, because the library takes each value as an object of 24 bytes, and each list as a row of its own. Reaching it would take writing the pages ourselves, as is done for ROOT's baskets.
+
+## A general compressor
+
+zstd was tried once, on one core, on one store's archives of `heavy-output.yaml` with summaries: 168 MB, of which 1.8 MB were 4,623 summaries. Nothing was built.
+
+| What is compressed | Fastest level: size, MB/s | Default level: size, MB/s |
+|---|---|---|
+| Archives, a MiB at a time | 93%, 268 | 91%, 110 |
+| Each summary by itself | 101%, 34 | 97%, 16 |
+| Summaries, a MiB at a time | 52%, 191 | 44%, 124 |
+
+Packing takes the same archives' events to 70% at over ten times the speed, so zstd has nothing to offer for this detector's hits. Summaries shrink only in bundles, in which one bad record would cost thousands of events. A real detector with sparser payloads may differ.

@@ -161,7 +161,15 @@ func (s Set) Intersect(o Set) Set {
 	}
 	var out Set
 	for _, r := range s {
-		out = append(out, o.Within(r)...)
+		if len(o) > 1 && o[1].End <= r.First { // a search pays only if the sets are not in step
+			from, _ := o.overlapping(r)
+			o = o[from:]
+		} else if len(o) > 0 && o[0].End <= r.First {
+			o = o[1:]
+		}
+		for i := 0; i < len(o) && o[i].First < r.End; i++ {
+			out = append(out, o[i].Clip(r))
+		}
 	}
 	return out
 }

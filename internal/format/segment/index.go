@@ -57,9 +57,14 @@ func (r *Reader) places(want ids.Set) (places []place, err error) {
 	}
 	chunks, err := r.Index.load(r)
 	for _, chunk := range chunks {
-		near := want.Within(chunk.span)
+		near, next := want.Within(chunk.span), 0
+		places = slices.Grow(places, len(near))
 		for i := 0; i < len(chunk.places) && len(near) > 0; i++ {
-			if near.Has(chunk.places[i].id) {
+			if id := chunk.places[i].id; near[next].Has(id) { // as when all of an archive's events are wanted, and need no search
+				if places = append(places, chunk.places[i]); id+1 == near[next].End && next+1 < len(near) {
+					next++
+				}
+			} else if near.Has(id) {
 				places = append(places, chunk.places[i])
 			}
 		}

@@ -27,6 +27,8 @@ type column struct {
 	kind      reflect.Type
 	// encode appends a row's value, in the form that values.data has.
 	encode func(dst []byte, r *row) []byte
+	// field is set in place of encode for a column of the algorithm's table, and is that column's name there.
+	field string
 }
 
 // varies reports whether the column's rows can differ in size.
@@ -145,29 +147,14 @@ func candidateColumns(algorithm string, names []string) []column {
 		scalar("failed_"+algorithm, func(r *row) bool { return r.foundBy(algorithm).failure != "" }),
 	}
 	for _, name := range names {
-		columns = append(columns, list[float64](algorithm+"_"+name, "n_"+algorithm, func(dst []byte, r *row) []byte {
-			return appendCandidates(dst, r, algorithm, name)
-		}))
+		c := list[float64](algorithm+"_"+name, "n_"+algorithm, nil)
+		c.field = name
+		columns = append(columns, c)
 	}
 	for i := range columns {
 		columns[i].algorithm = algorithm
 	}
 	return columns
-}
-
-// appendCandidates gives NaN for a column that this version of the algorithm lacks.
-func appendCandidates(dst []byte, r *row, algorithm, name string) []byte {
-	f := r.foundBy(algorithm)
-	if f.rows == 0 {
-		return dst
-	}
-	if at := slices.Index(r.menu.Algorithms[r.placeOf(algorithm)].Columns, name); at >= 0 {
-		return append(dst, f.values[at*f.rows*valueBytes:][:f.rows*valueBytes]...)
-	}
-	for range f.rows {
-		dst = appendValue(dst, math.NaN())
-	}
-	return dst
 }
 
 // payloadColumns returns the columns for a board's bytes. The list is empty if the board is missing or masked, or

@@ -42,15 +42,21 @@ func parquetWriter(file *os.File, columns []column) (w tableWriter) {
 		pieces      []*piece // of the next row group
 		rows, bytes int64
 		groups      []*rowGroup
+		spare       *parquet.ConcurrentRowGroupWriter // written, and with its buffers grown
 	)
 	// advance starts on the next row group, and writes the oldest until only so many are left.
 	advance := func(left int) (err error) {
 		if len(pieces) > 0 {
-			groups = append(groups, startRowGroup(out.BeginRowGroup(), columns, pieces))
+			if spare == nil {
+				spare = out.BeginRowGroup()
+			}
+			groups, spare = append(groups, startRowGroup(spare, columns, pieces)), nil
 		}
 		for pieces, rows, bytes = nil, 0, 0; len(groups) > left; groups = slices.Delete(groups, 0, 1) {
 			if err = errors.Join(err, groups[0].encoding.Wait()); err == nil {
-				_, err = groups[0].Commit()
+				if _, err = groups[0].Commit(); err == nil {
+					spare = groups[0].ConcurrentRowGroupWriter
+				}
 			}
 		}
 		return err

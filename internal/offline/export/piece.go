@@ -2,6 +2,7 @@ package export
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"sync"
 
@@ -53,6 +54,8 @@ func piecesOf(columns []column, rows []*row) (pieces []*piece) {
 			before := len(v.data)
 			if len(known) > 0 && columns[i].ofKind {
 				v.addKnown(&columns[i], known, i)
+			} else if columns[i].encode == nil {
+				v.addCandidates(&columns[i], batch)
 			} else {
 				v.addRows(&columns[i], batch)
 			}
@@ -74,6 +77,35 @@ func (v *values) addRows(c *column, rows []*row) {
 		}
 	}
 	v.data = data
+}
+
+// addCandidates is addRows for a column of an algorithm's table. It gives NaN if a row's version of the algorithm lacks
+// the column.
+func (v *values) addCandidates(c *column, rows []*row) {
+	var m *indexedMenu
+	data, ends, place, field := v.data, v.ends, -1, -1
+	for _, r := range rows {
+		if r.menu != m {
+			if m, place = r.menu, r.placeOf(c.algorithm); place >= 0 {
+				field = slices.Index(m.Algorithms[place].Columns, c.field)
+			}
+		}
+		if place >= 0 && place < len(r.found) {
+			f := &r.found[place]
+			switch size := f.rows * valueBytes; {
+			case field < 0:
+				for range f.rows {
+					data = appendValue(data, math.NaN())
+				}
+			case f.rows == 1: // a copy of a fixed size needs no call
+				data = binary.NativeEndian.AppendUint64(data, binary.NativeEndian.Uint64(f.values[field*size:]))
+			default:
+				data = append(data, f.values[field*size:][:size]...)
+			}
+		}
+		ends = append(ends, int32(len(data)))
+	}
+	v.data, v.ends = data, ends
 }
 
 // addKnown is addRows for rows whose values are known. c is the column at that place among each row's.
@@ -109,8 +141,10 @@ type kind struct {
 // are not remembered.
 func (all kinds) ofBatch(known [][][]byte, columns []column, rows []*row) [][][]byte {
 	for n, bytes := 0, 0; n < min(len(rows), batchRows) && bytes < batchBytes; n++ {
-		values := all.valuesOf(columns, rows[n])
-		if values == nil {
+		var values [][]byte
+		if n > 0 && rows[n].sheet == rows[n-1].sheet && rows[n].Outcome == rows[n-1].Outcome {
+			values = known[len(known)-1]
+		} else if values = all.valuesOf(columns, rows[n]); values == nil {
 			break
 		}
 		known, bytes = append(known, values), bytes+rows[n].listBytes()

@@ -249,13 +249,19 @@ func BenchmarkAMillionSummaries(b *testing.B) {
 	c := crowdedBlock(b, summaries, 1)
 	for _, format := range []export.Format{export.ROOT, export.Parquet} {
 		b.Run(string(format), func(b *testing.B) {
+			var path string
 			for b.Loop() {
-				cfg := export.Config{Reader: c.Reader, Blocks: ids.One(0), Stream: "muons", Format: format, Dir: b.TempDir(), Workers: 1, Progress: func(export.File) {}}
+				cfg := export.Config{Reader: c.Reader, Blocks: ids.One(0), Stream: "muons", Format: format, Dir: b.TempDir(), Workers: 1, Progress: func(f export.File) { path = f.Path }}
 				if result, err := export.Run(b.Context(), cfg); err != nil || result.Events != summaries {
 					b.Fatalf("%+v: %v", result, err)
 				}
 			}
 			b.ReportMetric(summaries*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
+			info, err := os.Stat(path)
+			if err != nil {
+				b.Fatal(err)
+			}
+			b.ReportMetric(float64(info.Size())/summaries, "bytes/row")
 		})
 	}
 }
