@@ -98,13 +98,19 @@ func summaryOf(fill ids.Fill, id uint64, version string, o parcel.Outcome) []byt
 }
 
 // summarised checks that an event has its summary in its parcel once, if its verdict calls for one. If the event is not
-// saved too, the record must have the kept board and no other.
+// saved too, the record must have the kept board and no other. Quarantine has exactly the summary of an incomplete event
+// that would only have been summarised.
 func (c *checker) summarised(p *parcel.Parcel, id uint64, v parcel.Verdict) {
 	s := &p.Sheet
 	if !keepsSummaries(s.Menu) || c.event(s.Fill, id).transferred {
 		return
 	}
 	copies := slices.DeleteFunc(slices.Clone(p.Events), func(e parcel.Stored) bool { return e.ID != id })
+	ifWhole := decision(s.Fill, id, s.Setting)
+	quarantined := v.Reason == parcel.Incomplete && !v.Fired.Empty() && ifWhole.Reason == parcel.Summarised
+	if quarantined && v.Summaries != ifWhole.Summaries {
+		c.w.failf("wrong summary: event %d of run %d is in quarantine without its streams' summary", id, s.Fill)
+	}
 	if v.Summaries.Empty() {
 		if slices.ContainsFunc(copies, func(e parcel.Stored) bool { return len(e.Summary) > 0 }) {
 			c.w.failf("wrong summary: event %d of run %d is %v, and has one", id, s.Fill, v.Reason)
@@ -112,11 +118,11 @@ func (c *checker) summarised(p *parcel.Parcel, id uint64, v parcel.Verdict) {
 		return
 	}
 	var fragments []byte
-	if board := c.w.keptBoard(s.Menu); v.Summaries.Has(boardStream) && !s.Masked.Has(board) {
+	if board := c.w.keptBoard(s.Menu); v.Summaries.Has(boardStream) && !s.Masked.Has(board) && !parcel.SetOf(v.Boards...).Has(board) {
 		fragments = appendFragment(nil, board, s.Fill, id)
 	}
 	switch {
-	case v.Reason != parcel.Summarised && v.Reason != parcel.Saved:
+	case v.Reason != parcel.Summarised && v.Reason != parcel.Saved && !quarantined:
 		c.w.failf("two decisions: event %d of run %d has a summary, and is %v", id, s.Fill, v.Reason)
 	case len(copies) != 1:
 		c.w.failf("not once: the summary of event %d of run %d is in its segment %d times", id, s.Fill, len(copies))
