@@ -10,7 +10,7 @@ Most fills had a tenth of the site at 100,000 events/s on six cores, as [before]
 
 ## What each change gains
 
-The first two changes were timed together, in one fill of each program. The readouts fell from 0.63 to 0.56 of the farm's time, and from 1.68 to 1.56 of the generators'. Their switches fell from 8,200 to 6,900 a second. The table's shares are from the profiles and traces of those fills.
+The first two changes were timed together, in one fill of each program. The readouts fell from 0.63 to 0.56 of the farm's time, and from 1.68 to 1.56 of the generators'. Their switches fell from 8,200 to 6,900 a second. Later, all the changes together gave 0.59 twice, against 0.64 once. The table's shares are from the profiles and traces of those fills.
 
 | Change | By itself |
 |---|---|
@@ -52,4 +52,4 @@ What remains follows the number of pieces, so it falls only with larger slices.
 
 ## The generator
 
-A fragment costs the generator 118 ns on the whole site, 75 on a tenth, and 40 in its benchmark. All 480 write at the same moment, at about 67 GB/s by arithmetic, so we think that they wait for memory. The commit "Write a large site's rounds ahead of their marks, each generator at its own moment" spreads the writing, and still marks on time. It is in the history but not in the code.
+A fragment costs the generator 118 ns on the whole site, 75 on a tenth, and 40 in its benchmark. All 480 write at the same moment, at about 67 GB/s by arithmetic, so we think that they wait for memory. Commit `9cfda266` spreads the writing over the time before each mark, and still marks on time. It is in the history but not in the code. On a tenth of the site, which cannot saturate the memory, the generators took 0.40 and 0.37 of the farm's time with it, and 0.37 twice without.
