@@ -117,8 +117,10 @@ func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged u
 	default:
 		notice(cmd, "The run goes on. This holds for its blocks that are yet to come, but not for the next run's.")
 	}
-	if run.CopiedBlocks != nil {
-		notice(cmd, "The movers bring the flags to the site's destinations; `kestrel transfer status` shows how far they are.")
+	if run.CopiedBlocks != nil && status.Transfer != nil {
+		for _, to := range status.Transfer.Destinations {
+			notice(cmd, "The movers bring the flags to %s; `kestrel transfer status` shows how far they are.", to.URL)
+		}
 	}
 	folders, err := transfer.UntendedFolders(ctx, r, run, status.Transfer)
 	if err != nil {
@@ -135,6 +137,8 @@ func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged u
 			notice(cmd, "The manifest in %s now has the flags.", url)
 		}
 	}
-	notice(cmd, "Any other copy of the run gets the flags only when you repeat its `kestrel transfer`.")
+	if !run.Flags.Amended.IsZero() {
+		notice(cmd, "The site knows of no other copy. Repeat the `kestrel transfer` of any for which `lumi --from` does not give the flags as of %s.", flagsDate(run.Flags))
+	}
 	return written, err
 }

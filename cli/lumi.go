@@ -44,6 +44,7 @@ the command fails unless that folder has a file of each closed block, of the rev
 				return fmt.Errorf("--allow: %w", err)
 			}
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run model.RunInfo, q archive.Query) (err error) {
+				noticeFlagsOfCopy(cmd, r, run)
 				runs := []model.RunInfo{run}
 				if allRuns {
 					if runs, err = r.Ledger.Runs(cmd.Context()); err != nil {

@@ -6,8 +6,8 @@ A tester who wrote none of these used them on real processes, for about 22 minut
 
 Each case had about 1,250 held events. All were decided whole after a restart of every control node, after `recover`, after another restart of the readouts, and when the next fill started while the feeders sent again. After two stores were wiped in turn, `run stop --force` made all of them count as incomplete. The scripts of G3 and T7 passed 12 times of 12.
 
-- **Fixed.** `transfer --free` spared only the blocks with a held verdict. It sealed two blocks of which no readout had spilled anything, so 309 events could only be kept when the feeders returned. A block that has closed before the report of the fill's end can still be freed until that report.
-- **Open, and now in the manual.** One feeder returned, and the other two 50 s later. All 1,614 events ended incomplete, because a tail waits only 30 s for the rest. Meanwhile `feeders_awaited` still promised that they would be sent again.
+- **Fixed.** `transfer --free` spared only the blocks with a held verdict. It sealed two blocks of which no readout had spilled anything, so 309 events could only be kept when the feeders returned. A block that has closed before the report of the fill's end could still be freed until that report, which was [fixed later](../bugs/feeders-returned-far-apart.md).
+- **[Fixed later](../bugs/feeders-returned-far-apart.md).** One feeder returned, and the other two 50 s later. All 1,614 events ended incomplete, because a tail waits only 30 s for the rest. Meanwhile `feeders_awaited` still promised that they would be sent again.
 
 A site at version 2 was not run. The gates were only read.
 
@@ -22,7 +22,7 @@ Flags held during `transfer --follow --free`, across `run next`, on a freed run,
 - **Fixed.** Two operators who pressed *Next run* within 0.2 s began two runs, in 3 of 5 tries in real browsers. With a shared token it was 0 of 5.
 - **Fixed.** `--overrule` in a run in progress said that it held for blocks yet to come. Control went on flagging them.
 - **Fixed.** The warning of `recover --lose-data` did not name flags. It can lose one, and the next transfer then takes that out of the manifest too.
-- **Open.** `lumi --good --from` gives a copy's outdated list without a word. The operator who flags is told to repeat the transfer, but the reader is told nothing, and nor is a caller of the API.
+- **Fixed later.** `lumi --good --from` gave a copy's outdated list without a word. It now gives the time of the copy's last flag by an operator, which `block flag` prints too. The time of the copying would have needed a new field in the manifest, and a comparison of two machines' clocks.
 
 A real tail had its row, marked late, and the run before it stopped counting as a loss once the tail was in. The losses filter shows a run that was cut short, but leaves out its alarm `events_lost`.
 

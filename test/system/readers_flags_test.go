@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -65,7 +66,8 @@ func flagFreedRuns(m *rig.Machines, tape, shelf string) {
 				t.Fatalf("%s gives %v, and the bad blocks are %v", command, good, bad)
 			}
 		}
-		if onSite, copied := m.Do(command), m.Run(command+" --from "+[]string{1: shelf, 2: tape}[run], 0); copied != onSite {
+		age := flagsNotice(run, m.Runs()[run-1].Flags.Amended)
+		if onSite, copied := m.Do(command), m.Run(command+" --from "+[]string{1: shelf, 2: tape}[run], 0); copied != age+onSite {
 			t.Fatalf("%s gives %s on the site, and %s at the destination", command, onSite, copied)
 		}
 	}
@@ -73,7 +75,10 @@ func flagFreedRuns(m *rig.Machines, tape, shelf string) {
 	want(2, "", 3, 4, 5)
 
 	m.Do("block flag --run 1 --block 1-4 --bad ecal,7 --why noisy")
-	m.Do("block flag --run 2 --block 4 --good ecal --why mistaken")
+	said := m.Do("block flag --run 2 --block 4 --good ecal --why mistaken")
+	if folder, _, _ := strings.Cut(tape, "?"); !strings.Contains(said, folder) || !strings.Contains(said, m.Runs()[1].Flags.Amended.UTC().Format(time.RFC3339)) {
+		t.Errorf("the operator is not told of the destination, or of the flags' date:\n%s", said)
+	}
 	want(1, "", 1, 2, 3, 4)
 	want(1, "--needs 0-6")
 	want(2, "--needs ecal", 3, 5)
@@ -106,4 +111,13 @@ func flagFreedRuns(m *rig.Machines, tape, shelf string) {
 	}
 	m.Do("audit --run 1")
 	m.Do("audit --run 2")
+}
+
+// flagsNotice is the line with which `lumi --from` begins.
+func flagsNotice(run int, amended time.Time) string {
+	has := "no flag that an operator has set"
+	if !amended.IsZero() {
+		has = "the operators' flags as of " + amended.UTC().Format(time.RFC3339)
+	}
+	return fmt.Sprintf("This copy of run %d has %s, and cannot tell whether the site has later flags. To be sure, ask the site or repeat the transfer.\n", run, has)
 }

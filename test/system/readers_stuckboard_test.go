@@ -59,7 +59,7 @@ func TestTheBlocksOfAStuckBoardAreNotGood(t *testing.T) {
 		}
 	}
 	list := s.Run("lumi --good --run 1 --dir data", 0)
-	if copied := s.Run("lumi --good --run 1 --from "+tape, 0); copied != list {
+	if copied := s.Run("lumi --good --run 1 --from "+tape, 0); copied != flagsNotice(1, time.Time{})+list {
 		t.Errorf("the site says %s, and the copy %s", list, copied)
 	}
 

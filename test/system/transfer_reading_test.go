@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/test/system/rig"
@@ -37,7 +38,11 @@ func answers(s rig.Scratch, run int, source string) map[string]string {
 
 func expectAnswers(s rig.Scratch, want map[string]string, run int, source string) {
 	for question, got := range answers(s, run, source) {
-		if got != want[question] || !strings.Contains(want["events"], "sha256") {
+		var notice string
+		if strings.HasPrefix(question, "lumi") && strings.HasPrefix(source, "--from") {
+			notice = flagsNotice(run, time.Time{})
+		}
+		if got != notice+want[question] || !strings.Contains(want["events"], "sha256") {
 			s.Errorf("%s %s gives\n%s\nand the site gave\n%s", question, source, got, want[question])
 		}
 	}

@@ -1,0 +1,39 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/offline/archive/archivetest"
+	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/verify"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+func TestLumiSaysHowNewACopysFlagsAre(t *testing.T) {
+	c, to := archivetest.Example(t).Serve(t), "file://"+t.TempDir()
+	copyRun := func() {
+		cmd, _, _ := capturedCommand(t)
+		if err := runTransfer(cmd, &options{}, transfer.Config{Config: verify.Config{Reader: c.Reader, Run: 1, To: to, Workers: 1}}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := func(text string) {
+		t.Helper()
+		for _, reader := range []string{"lumi --good", "lumi"} {
+			if said, err := execute(t.Context(), reader+" --run 1 --from "+to); err != nil || !strings.Contains(said, text) {
+				t.Errorf("%s gives %v, and does not say %q:\n%s", reader, err, text, said)
+			}
+		}
+	}
+	copyRun()
+	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
+		run.Flags.Amended = time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
+		run.Flags.Changes++
+		return blocks
+	})
+	want("has no flag that an operator has set, and cannot tell")
+	copyRun()
+	want("as of 2030-01-02T03:04:05Z, and cannot tell")
+}
