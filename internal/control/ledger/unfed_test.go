@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // readoutsSay sends both readouts' heartbeats.
@@ -166,5 +167,60 @@ func TestABlockOfDeadTimeStaysOpenUntilItIsKnownWhetherFeedersMayFillIt(t *testi
 	r.pass(10 * time.Second)
 	if r.judgedFrom(); r.blocks(1)[0].State != model.Open {
 		t.Errorf("before the fill's end, the block is %+v", r.blocks(1)[0])
+	}
+}
+
+// The readouts give up on their feeders seconds before the ledger hears of the fill's end.
+func TestDeadTimeCannotBeFreedBeforeTheEndOfAFillWithoutFeeders(t *testing.T) {
+	for _, fed := range []bool{false, true} {
+		r := newRig(t, 2)
+		r.fills.Get(1).External = true
+		r.fills.Save(r.fills.Get(1))
+		r.cut(1, false)
+		if fed {
+			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout, Index: 1}, FedFill: 1}, r.clock)
+		}
+		r.park(graded(parcel.ProvisionalDead, span(0, 100)), 1, 3)
+		r.pass(10 * time.Second)
+		if r.judgedFrom(); r.blocks(1)[0].Freeable() != fed {
+			t.Errorf("with a feeder: %v, the block is %+v", fed, r.blocks(1)[0])
+		}
+	}
+}
+
+// The previous program would refuse to lead if the wait were on record.
+func TestNothingWaitsForFeedersBeforeSiteVersionThree(t *testing.T) {
+	for _, judgedBeforeTheEnd := range []bool{true, false} {
+		r := newRig(t, 2)
+		r.txn.Head.SiteVersion = siteversion.Second
+		r.fills.Get(1).External = true
+		r.fills.Save(r.fills.Get(1))
+		r.cut(1, false)
+		if !judgedBeforeTheEnd {
+			r.endUnfed()
+		}
+		incomplete := r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
+		if judged, f := r.judgedFrom(), r.fills.Get(1); judged[incomplete] != 100 || len(f.Unfed)+len(f.FeedersAwaited) > 0 {
+			t.Errorf("before the end: %v, stage two judges %v, and the feeders are asked for %v", judgedBeforeTheEnd, judged, f.Unfed)
+		}
+	}
+}
+
+// The feeders are asked for nothing again, but may yet bring a tail.
+func TestAForcedStopReachesTheDispatcherOfAnEndedFill(t *testing.T) {
+	r, incomplete := fedRig(t)
+	r.end(1)
+	r.readoutsSay(nodeapi.Heartbeat{Leftovers: []ids.Fill{1}, Awaited: 1, FillsEnded: 1})
+	if judged := r.judgedFrom(); judged[incomplete] != 100 {
+		t.Errorf("with no readout fed after the end, stage two judges %v", judged)
+	}
+	_, err := r.ForceStop("op", 0, r.clock)
+	r.must(err)
+	r.pass(time.Second)
+	r.elect()
+	r.pass(time.Second)
+	r.readoutsSay(nodeapi.Heartbeat{Leftovers: []ids.Fill{1}, Awaited: 1, FillsEnded: 1})
+	if late := r.Orders().LateFill(1); late == nil || !late.Forced {
+		t.Errorf("a new leader's orders have %+v", late)
 	}
 }

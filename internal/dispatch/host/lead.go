@@ -173,7 +173,7 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 	l.endCall(now, p)
 	for _, t := range l.fills {
 		if slices.Contains(p.asked, t.id) && (t.late == nil || !l.node.orders.Epoch().After(status.Epoch)) {
-			l.relayStop(t, t.observe(now, called, readout, status, p.brief))
+			l.relayStop(t, t.observe(now, called, readout, status, p.brief, l.givenUpOn(t, readout)))
 			t.noteAnswer(readout)
 			if epoch := l.node.orders.Epoch(); !epoch.After(status.Epoch) {
 				t.answered = epoch
@@ -189,14 +189,14 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 
 // observe records what a readout's answer says about the fill. A readout that does not hold a late fill has nothing to
 // add to it.
-func (t *tracker) observe(now, called time.Time, readout int, status *wire.Status, brief bool) (stopBlock uint64) {
+func (t *tracker) observe(now, called time.Time, readout int, status *wire.Status, brief, givenUpOn bool) (stopBlock uint64) {
 	s, f := wire.FillStatus{FillProgress: wire.FillProgress{Ended: t.late != nil}}, &t.readouts[readout]
 	if i := slices.IndexFunc(status.Fills, func(s wire.FillStatus) bool { return s.FillID == t.id }); i >= 0 {
 		if s = status.Fills[i]; !called.IsZero() {
 			f.dating, f.answeredIn = dating{called.Add(-s.Clock.Beam), called.Add(-s.Clock.Age)}, now.Sub(called)
 		}
 	}
-	if t.waitsInVain(now, &s) {
+	if t.waitsInVain(now, &s, givenUpOn) {
 		s = wire.FillStatus{FillProgress: wire.FillProgress{Ended: true}}
 	}
 	if !f.heard && f.Counts() {

@@ -152,7 +152,11 @@ func (l *lead) judgePeers(now time.Time) {
 	if l.unsure = outnumbered || !l.node.turn.Leading(now); outnumbered {
 		l.outnumberedAt = now // when a cut heals, the rest do not all answer at once
 	}
-	spillFill, memoryFill := l.fullest(now, t, spillPressure)
+	pressure := spillPressure
+	if t != nil && t.awaitsStragglers() { // that wait holds up no stop
+		pressure = lackOfRoom
+	}
+	spillFill, memoryFill := l.fullest(now, t, pressure)
 	sure := !l.unsure && now.Sub(l.outnumberedAt) > l.stuckAfter()
 	// Whatever the spills hold, a readout that is back within half of the buffer's time must find its events waiting.
 	graceAgo := now.Add(min(l.stuckAfter()-l.grace(), 0))
@@ -215,14 +219,20 @@ func (l *lead) fullest(now time.Time, t *tracker, spillOf func(*follower) float6
 	return spill, memory
 }
 
-// spillPressure is how full a spill counts as. One that is absent, full or broken is no threat while the memory has room.
-// The memory of a readout that has ended the fill never fills, so there the wait has a limit, and the stop ends.
-func spillPressure(f *follower) float64 {
-	load := &f.Load
-	if load.SpillFill < 1 || f.Ended && load.Age > stragglersWithin && !f.markedLately {
-		return load.SpillFill
+// lackOfRoom is how full a spill counts as. One that is absent, full or broken is no threat while the memory has room.
+func lackOfRoom(f *follower) float64 {
+	if f.Load.SpillFill < 1 {
+		return f.Load.SpillFill
 	}
-	return min(spillPressed*load.MemoryFill/unspilledPressed, 1)
+	return min(spillPressed*f.Load.MemoryFill/unspilledPressed, 1)
+}
+
+// spillPressure is lackOfRoom with a limit in time. The memory of a readout that has ended the fill never fills, and the stop must end.
+func spillPressure(f *follower) float64 {
+	if f.Ended && f.Load.Age > stragglersWithin && !f.markedLately {
+		return f.Load.SpillFill
+	}
+	return lackOfRoom(f)
 }
 
 // hearsMost reports whether at least half of the readouts that may be running have lately answered.

@@ -3,11 +3,7 @@ package host
 // Control chooses where a fill stops, and the readouts learn that from the orders. This file has the things that the
 // dispatcher adds.
 
-import (
-	"time"
-
-	"valmont.example/kestrel/internal/proto/wire"
-)
+import "time"
 
 // lastWords is the most beam time that a feeder is taken to lose by closing its connection too soon.
 const lastWords = 100 * time.Millisecond
@@ -57,25 +53,4 @@ func (l *lead) abandonedAt(now time.Time, t *tracker) (end time.Duration, abando
 		}
 	}
 	return end, still > 0 && ended >= still
-}
-
-// stragglersWithin is how long a late fill's IDs wait for the feeders of the readouts that lack them.
-const stragglersWithin = 30 * time.Second
-
-// stragglersOverdue reports whether a late fill's IDs have waited for that long.
-func (t *tracker) stragglersOverdue(now time.Time) bool {
-	return !t.lateIDsSince.IsZero() && now.Sub(t.lateIDsSince) > stragglersWithin
-}
-
-// waitsInVain reports whether a readout holds a late fill open for feeders that have not come back, although another
-// readout has long had IDs past the end. Those IDs are then built without it.
-func (t *tracker) waitsInVain(now time.Time, s *wire.FillStatus) bool {
-	switch {
-	case t.late == nil:
-	case s.NextID <= t.late.Settled():
-		return !s.Ended && t.stragglersOverdue(now)
-	case t.lateIDsSince.IsZero():
-		t.lateIDsSince = now
-	}
-	return false
 }

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/model"
 )
 
 // feeding is what a dispatcher knows of the feeders of a fill that is stopping.
@@ -96,11 +95,4 @@ func (t *tracker) builtUnfed() (unfed ids.Set) {
 		}
 	}
 	return unfed.Within(ids.Range{First: t.vote.Boundaries[0], End: t.vote.NextID})
-}
-
-// awaitsDespiteMask reports whether a fill that was cut short still waits for a readout that was masked only afterwards.
-// The tail's events are incomplete without that readout, whose feeders therefore get as long to return as any others.
-func (l *lead) awaitsDespiteMask(now time.Time, t *tracker, readout int) bool {
-	return t.late != nil && t.late.CutShort && !t.stragglersOverdue(now) &&
-		!model.AllMasked(l.node.Readouts[readout], t.ordered.LastMask())
 }

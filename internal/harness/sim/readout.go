@@ -106,9 +106,7 @@ func (r *readoutNode) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool 
 // MayEndUnfed is part of merge.Readout.
 func (r *readoutNode) MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
 	if may, holdsUpStop = r.duty.MayEndUnfed(fill); may {
-		unfed := r.checker.unfed[fill]
-		unfed.AddSet(r.buffers.Lacking(fill))
-		r.checker.unfed[fill] = unfed
+		r.checker.gaveUpOnFeeders(fill, r.node.Index, r.buffers.Lacking(fill))
 	}
 	return may, holdsUpStop
 }

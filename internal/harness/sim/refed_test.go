@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -159,5 +160,38 @@ func TestReadoutsMayRestartAgainWhileTheirFeedersSendAgain(t *testing.T) {
 				})
 			})
 		}))
+	}
+}
+
+func TestEventsAreWholeThoughTheirFeedersReturnFarApart(t *testing.T) {
+	for _, seed := range []uint64{1, 2, 3, 5, 6, 7} { // with the others, the feeders are back at once
+		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
+			stallFarm(w, 5*time.Second)
+			w.after(time.Second, func() { restartUnfed(w, w.readouts[1:]) })
+			w.after(4*time.Second, func() { restartUnfed(w, w.readouts[:1]) })
+			once(w, func() bool { return w.checker.told[0].Ended }, func() {
+				w.plan(fault{"most feeders stay away", func(w *world, _ time.Duration) {
+					for i, c := range w.cards[1:] {
+						c.unplug(time.Duration(i+1) * 50 * time.Second)
+					}
+				}}, 100*time.Millisecond, 110*time.Second)
+			})
+		}))
+	}
+}
+
+func TestTheCheckerExcusesAHeldVerdictOnlyIfAllReadoutsWithASayGaveUp(t *testing.T) {
+	w := &world{readouts: []*machine{{}, {}, {}}}
+	for i, m := range w.readouts {
+		m.node.FirstBoard, m.node.Boards = i, 1
+	}
+	c := &checker{w: w, unfed: map[ids.Fill]unfedEnd{}}
+	c.gaveUpOnFeeders(1, 0, ids.Of(ids.One(7)))
+	c.noteNoSay(&model.OpenFill{Fill: model.Fill{Number: 1}}, []int{1})
+	if c.askedAgain(1, 7) {
+		t.Error("the event is excused while readout 2 may be fed")
+	}
+	if c.gaveUpOnFeeders(1, 2, nil); !c.askedAgain(1, 7) || c.askedAgain(1, 8) {
+		t.Error("the excuse must cover just the event that was lacked")
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
@@ -97,4 +98,28 @@ func TestAGuessedLastBoundaryIsNotTakenForAJump(t *testing.T) {
 			}
 		}
 	}
+}
+
+// unspilled is a buffer whose events have long waited in memory.
+type unspilled struct {
+	unreleased
+	givenUp ids.Set
+}
+
+func (b *unspilled) Free(_ ids.Fill, _, givenUp ids.Set) { b.givenUp.AddSet(givenUp) }
+func (*unspilled) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
+	return wire.FillProgress{NextID: 100, Filled: 100, Boundaries: []uint64{0}, Load: wire.Load{Oldest: 10, Age: time.Minute, SpillFill: 1}}, true
+}
+
+func TestWithNoSpillWhatAFeederHasBroughtOutlivesTheNextFillsStart(t *testing.T) {
+	fill, b := model.Fill{Number: 2, Period: model.Period{Start: time.Now(), Block: time.Second}}, &unspilled{}
+	next := model.Fill{Number: 3, Period: model.Period{Start: fill.Start.Add(time.Hour), Block: time.Second}}
+	late := []model.LateFill{{OpenFill: model.OpenFill{Fill: fill}, Blocks: 1, End: 10, Released: 10, CutShort: true}}
+	f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: b}, State{})
+	f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}})
+	if f.Obey(model.Orders{Version: 2, Fill: &fill, Late: late}); len(b.givenUp) > 0 {
+		t.Fatalf("%v are given up while no fill is open", b.givenUp)
+	}
+	f.Obey(model.Orders{Version: 3, Fill: &next, Open: []model.OpenFill{{Fill: next}}, Late: late})
+	openbug.Expect(t, len(b.givenUp) > 0, "with no spill, the next fill's start makes dead time of the events that wait for other feeders")
 }

@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/control/ledger/persist"
-	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
@@ -54,7 +53,7 @@ func (cl *Claims) SettleProvisional() {
 		}
 		return s.Order < offered[fill]
 	}
-	unfed := slices.DeleteFunc(cl.fills.Open(), func(f *timeline.Fill) bool { return !cl.mayEndUnfed(f) })
+	unfed := cl.mayEndUnfed()
 	anyProvisional := false
 	for s := range cl.Segments.Offers {
 		anyProvisional = anyProvisional || s.Offer.Provisional

@@ -19,12 +19,15 @@ import (
 	"valmont.example/kestrel/internal/siteversion"
 )
 
-// mayEndUnfed reports whether a fill may be about to end with IDs that its feeders will be asked for again.
-func (cl *Claims) mayEndUnfed(f *timeline.Fill) bool {
-	if !f.External || f.Ended || f.Forced || cl.SiteVersion() < siteversion.Third {
-		return false
+// mayEndUnfed lists the fills that may be about to end with IDs that their feeders will be asked for again.
+func (cl *Claims) mayEndUnfed() []*timeline.Fill {
+	if cl.SiteVersion() < siteversion.Third {
+		return nil
 	}
-	return !slices.ContainsFunc(cl.members.Suppliers(cl.Head.Masked), func(i int) bool { return cl.orders.Beats.Fed[i] == f.Number })
+	return slices.DeleteFunc(cl.fills.Open(), func(f *timeline.Fill) bool {
+		fed := func(readout int) bool { return cl.orders.Beats.Fed[readout] == f.Number }
+		return !f.External || f.Forced || slices.ContainsFunc(cl.members.Suppliers(cl.Head.Masked), fed)
+	})
 }
 
 // awaitsEndOfFill reports whether an offer has a verdict that must wait in step 1. unfed is the fills that may end unfed.

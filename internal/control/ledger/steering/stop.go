@@ -124,11 +124,13 @@ func (rc *RunControl) placeWaitingStop(f *timeline.Fill) {
 	}
 }
 
-// giveUpOnFeeders is the operator's word that the feeders of an ended fill will not return.
+// giveUpOnFeeders is the operator's word that the feeders of an ended fill will not return. The held verdicts then count,
+// and the dispatcher builds what some feeders have brought without waiting for the rest.
 func (rc *RunControl) giveUpOnFeeders(who string, r *timeline.Run) {
-	if f := r.OwnFill; len(f.FeedersAwaited) > 0 {
-		f.FeedersAwaited = nil
+	if f := r.OwnFill; len(f.FeedersAwaited) > 0 || f.External && f.Ended && !f.Forced && rc.orders.MayBeRefed(f) {
+		f.FeedersAwaited, f.Forced = nil, true
 		rc.fills.Save(f)
+		rc.orders.Revise()
 		rc.history.Record(who, "run stop", fmt.Sprintf("run %d, whose last events no longer wait for its feeders", r.Number))
 		rc.answers.Confirm()
 	}
