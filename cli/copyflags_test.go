@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -27,6 +28,11 @@ func TestLumiSaysHowNewACopysFlagsAre(t *testing.T) {
 			}
 		}
 	}
+	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
+		blocks = slices.DeleteFunc(blocks, func(b model.Block) bool { return b.State == model.Open })
+		run.Ended, run.Drained, run.Blocks = true, true, uint64(len(blocks))
+		return blocks
+	})
 	copyRun()
 	c.Edit(func(run *model.RunInfo, blocks []model.Block) []model.Block {
 		run.Flags.Amended = time.Date(2030, 1, 2, 3, 4, 5, 0, time.UTC)
