@@ -14,6 +14,8 @@ The dispatcher waited 30 s after the first feeder's return, and then built witho
 
 The limit existed twice, and the second applied only to readouts with no spill. Both now apply to an ended fill only after the operator's word. A readout that runs out of room still ends the wait.
 
+On real processes, the tester's case now ends with all 1,603 events whole, and the tail's 165 too. With `run stop --force` in place of the other feeders, both were built as incomplete within 11 s. On a site at version 2, with one readout of `e605018`, no verdict was held back, and the tail waited 40 s for the other feeders.
+
 The cost falls on a site with no spill whose other feeders never return. If the next fill starts with no word from an operator, it needs the memory, and the waiting events become dead time. They used to be incomplete by then. The critical alarm `readout_awaited` stands meanwhile, and advises the mask.
 
 With no spill, a stop that one feeder has reached still waits only 30 s for the others. That wait does hold up the stop, so an unattended site relies on its limit. Both cases are known issues.
