@@ -12,7 +12,9 @@ The dispatcher waited 30 s after the first feeder's return, and then built witho
 | Build after 30 s, hold the verdicts back, and withhold the release | Not built. Every other part takes a durable result for a release, which is how [an old release came back](an-old-release-came-back.md). The tail's verdicts would have to be held too |
 | Leave the events in the readouts until the feeders are back, the next fill starts, or an operator gives up on them | Chosen, in [`stragglers.go`](../../internal/dispatch/host/stragglers.go). The operator's word is a mask, `node absent` or `run stop --force`. The last sets the fill's old field `forced`, so no format is new |
 
-The limit existed twice, and the second applied only to readouts with no spill. Both now apply to an ended fill only after the operator's word. A readout that runs out of room still ends the wait.
+The limit existed twice, and the second applied only to readouts with no spill. Once one readout's feeders have returned to an ended fill, both apply only after the operator's word. A readout that runs out of room still ends the wait.
+
+The first version lifted the limit for every ended fill. The simulation's script `a-released-result-stays-dead-time` then never finished: the boards stayed off, and a readout that had been cut off came back with events of its own. Such events keep the limit, which is a known issue.
 
 On real processes, the tester's case now ends with all 1,603 events whole, and the tail's 165 too. With `run stop --force` in place of the other feeders, both were built as incomplete within 11 s. On a site at version 2, with one readout of `e605018`, no verdict was held back, and the tail waited 40 s for the other feeders.
 

@@ -52,6 +52,8 @@ type tracker struct {
 	late *model.LateFill
 	// lateIDsSince is when a readout was first seen to have IDs past a late fill's end.
 	lateIDsSince time.Time
+	// refed means that some readout's feeders have returned to a late fill.
+	refed bool
 	dating
 	vote     marks.Vote
 	released ids.Set
@@ -196,7 +198,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 			f.dating, f.answeredIn = dating{called.Add(-s.Clock.Beam), called.Add(-s.Clock.Age)}, now.Sub(called)
 		}
 	}
-	if t.waitsInVain(now, &s, givenUpOn) {
+	if t.noteRefed(&s); t.waitsInVain(now, &s, givenUpOn) {
 		s = wire.FillStatus{FillProgress: wire.FillProgress{Ended: true}}
 	}
 	if !f.heard && f.Counts() {

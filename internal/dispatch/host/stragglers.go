@@ -1,9 +1,9 @@
 package host
 
 // A fill can end without its feeders, which may then return minutes apart. Once an event is released, the feeders that have
-// returned drop it, and it can never be whole. So a late fill's events wait in the readouts for the other feeders. The wait
-// ends when the next fill starts, since the readouts then stop listening for them. It also ends when a readout runs out of
-// room, or when an operator gives up on those feeders.
+// returned drop it, and it can never be whole. So once one readout's feeders are back, its events wait for the other
+// feeders. The wait ends when the next fill starts, since the readouts then stop listening for them. It also ends when a
+// readout runs out of room, or when an operator gives up on those feeders.
 
 import (
 	"time"
@@ -12,7 +12,8 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
-// stragglersWithin is how long a late fill's IDs still wait for feeders that an operator has given up on.
+// stragglersWithin is how long a late fill's IDs wait for feeders if none has returned, so that the boards may be off, or
+// if an operator has given up on them.
 const stragglersWithin = 30 * time.Second
 
 // stragglersOverdue reports whether a late fill's IDs have waited for that long.
@@ -20,12 +21,15 @@ func (t *tracker) stragglersOverdue(now time.Time) bool {
 	return !t.lateIDsSince.IsZero() && now.Sub(t.lateIDsSince) > stragglersWithin
 }
 
-// awaitsStragglers reports whether a fill is late, and no forced stop has given up on its feeders.
-func (t *tracker) awaitsStragglers() bool {
-	return t.late != nil && t.late.External && !t.late.Forced
+// awaitsStragglers reports whether some of a late fill's feeders have returned, and no forced stop has given up on the rest.
+func (t *tracker) awaitsStragglers() bool { return t.refed && !t.late.Forced }
+
+// noteRefed records if feeders have brought a readout to a late fill's stop, after it had given up on them.
+func (t *tracker) noteRefed(s *wire.FillStatus) {
+	t.refed = t.refed || t.late != nil && s.Ended && !s.Unfed && len(s.Lacked) > 0 && s.NextID > t.late.Settled()
 }
 
-// givenUpOn reports whether an operator has said that a late fill is to do without a readout's feeders.
+// givenUpOn reports whether a late fill is to do without a readout's feeders once they are overdue.
 func (l *lead) givenUpOn(t *tracker, readout int) bool {
 	return t.late != nil && (!t.awaitsStragglers() || l.masked(t, readout) || l.absent(readout))
 }

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -9,10 +10,21 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
+// lacking is a readout's buffer that lacks all IDs past its marks, as a real one does.
+type lacking struct{ *machine }
+
+func (b lacking) Lacking(fill ids.Fill) ids.Set {
+	return ids.Of(ids.Range{First: b.fills[fill].NextID, End: math.MaxUint64})
+}
+
 // returnOneFeeder ends a fill without its feeders, and then brings back that of readout 0. It returns the fill's last ID so far.
 func returnOneFeeder(t *testing.T, spill bool) (r *rig, ended uint64) {
-	r = endUnfed(t, 3)
-	r.run(3 * time.Second)
+	r = endUnfed(t, 0)
+	for _, m := range r.machines {
+		m.duty.Buffers = lacking{m}
+		m.fills[1].Ended, _ = m.duty.MayEndUnfed(1)
+	}
+	r.run(5 * time.Second)
 	ended = r.ids(1, all).Span().End
 	first := r.machines[0]
 	if first.stalled = false; !spill {
@@ -72,4 +84,28 @@ func TestWithNoSpillAStopWaitsForFeedersThatReturnMinutesApart(t *testing.T) {
 	first.duty.Buffers, first.stalled, first.spillFill, first.memoryFill = aged{first}, false, 1, 0.1
 	r.run(time.Minute)
 	openbug.Expect(t, len(r.ids(1, without(0))) > 0, "with no spill, a stop that one feeder has reached waits only 30 s for the others")
+}
+
+func TestWhatAnAbsentReadoutBringsBackWaitsForTheFirstFeeder(t *testing.T) {
+	r := newSite(t, 3, 2)
+	r.startRun()
+	r.run(1500 * ms)
+	r.isolate(2, true)
+	r.machines[0].stalled, r.machines[1].stalled = true, true
+	r.run(2 * time.Second)
+	r.machines[2].stalled = true
+	r.setStanding("readout-2", model.Absent)
+	r.stopRun()
+	r.run(3 * time.Second)
+	for _, m := range r.machines[:2] {
+		m.fills[1].Ended, _ = m.duty.MayEndUnfed(1)
+	}
+	r.run(3 * time.Second)
+	r.setStanding("readout-2", model.Present)
+	r.isolate(2, false)
+	if r.run(stragglersWithin / 2); len(r.ids(1, without(0))) > 0 {
+		t.Fatal("the events have not waited at all")
+	}
+	r.run(stragglersWithin)
+	openbug.Expect(t, len(r.ids(1, without(0))) > 0, "what an absent readout brings back waits only 30 s for the first feeder")
 }
