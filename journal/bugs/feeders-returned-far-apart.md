@@ -16,7 +16,7 @@ The limit existed twice, and the second applied only to readouts with no spill. 
 
 The first version lifted the limit for every ended fill. The simulation's script `a-released-result-stays-dead-time` then never finished: the boards stayed off, and a readout that had been cut off came back with events of its own. Such events keep the limit, which is a known issue.
 
-On real processes, the tester's case now ends with all 1,603 events whole, and the tail's 165 too. With `run stop --force` in place of the other feeders, both were built as incomplete within 11 s. On a site at version 2, with one readout of `e605018`, no verdict was held back, and the tail waited 40 s for the other feeders.
+On real processes, the tester's case now ends with all 1,587 events whole, and the tail's 181 too. With `run stop --force` in place of the other feeders, both were built as incomplete within 11 s. On a site at version 2 no verdict was held back. The first feeder returned there to a readout of `e605018`, which does not say that it had given up, so the tail kept the old limit.
 
 The cost falls on a site with no spill whose other feeders never return. If the next fill starts with no word from an operator, it needs the memory, and the waiting events become dead time. They used to be incomplete by then. The critical alarm `readout_awaited` stands meanwhile, and advises the mask.
 
