@@ -62,3 +62,7 @@ Nothing was shed on the ramp any more. The fills showed three further things.
 | 130,000 | Three boards | About 0.7 | 0.25 to 0.63 | 1.4 to 2.3 |
 
 So even a readout that cost nothing would hardly carry a hot board through such a time. Lowering the rate by a third did not help, because the messages and the tunnel's wake-ups hardly fall with it.
+
+## The third machines
+
+The question was whether a successor still sheds, and which rate passes. These machines follow the first rule, with 250 of four cores.
