@@ -6,6 +6,12 @@ Does [`480-readouts.yaml`](../bench/sites/480-readouts.yaml) pass at 200,000 eve
 
 One machine cannot answer this. It carries under half of that rate, and it has neither a network nor machines of different speeds. [The last attempt](twice-the-rate.md) failed, and the handover, the planner and the readout have changed since.
 
+## The answer
+
+**No.** None of the six fills of the whole site with a new program passed, at rates from 100,000 to 200,000 events/s, so five in a row were not tried, and nor was packet loss. A quarter of the site passed at 200,000 and at 300,000. No fill with the planner had dead time, and `e605018`, which was run once, built far more events only in part.
+
+There are two causes. The hosts of these virtual machines starve some readout for a second or more in nearly every fill, and no design can build whole events meanwhile. But the planner also still sheds when it need not, and that is [left to mend](#what-is-left).
+
 ## The rule for placing the nodes
 
 This rule was written before any machine was started. The site has 250 virtual machines of four cores, because their network delays the first packet to a peer once there are more than 256. `bench/sites/probe.py` is run once, and the machines are ranked by the lesser of what they sent and received. `bench/sites/layout.py` then gives the fastest 120 to the readouts, the next two to the dispatchers, three to control, 20 to the stores, and the slowest 105 to the farm. No machine is replaced or moved for being slow, and every program runs on the same layout.
@@ -66,3 +72,20 @@ So even a readout that cost nothing would hardly carry a hot board through such 
 ## The third machines
 
 The question was whether a successor still sheds, and which rate passes. These machines follow the first rule, with 250 of four cores.
+
+The program was the planner of that day, in which a successor measures nothing until its slices have had time to end. Every fault hit a node, and no audit found a violation. These machines moved 30 to 325 MB/s in the probe, so they were the slowest of the three sets.
+
+| Events/s | Result | Dead time | Partly built | Median and worst residence, ms |
+|---|---|---|---|---|
+| 200,000 | Failed | 0 | 33% | 451; 2,153 |
+| 100,000 | Failed | 0 | 4% | 336; 1,523 |
+
+At 100,000 nothing was shed for the first 66 s, through every fault of the farm, the dispatcher's death and the rack's. The dispatcher's death still took residence to 1,184 ms. The shedding came with stalls of two readout machines, the first of them just as control's leader was killed. At 200,000 the site shed on the ramp, at the dispatcher's death, and at several stalls.
+
+## What is left
+
+- **The ramp can still shed.** One second into the fill at 200,000, at a tenth of that rate, the planner took what three machines had delivered for their limits, closed its window and climbed to step 10. The backlog was a twentieth of the readouts' memory. The site's model does not show this.
+- **The window still follows a false limit down.** After a stall at 100,000 it held 34 slices in flight with 50,000 events queued, while slices waited only 100 ms for the machine that it blamed.
+- **A change of dispatcher takes over a second,** where an ordinary slice takes 300 ms.
+- **The short retransmission timeout fires on starved machines.** These fills had 3,000 to 18,000 timeouts, and that of `e605018` had 346. We do not know whether they cost time.
+- **A fair test needs hosts that are not crowded.** Only those can show whether the three faults above are all that is left.
