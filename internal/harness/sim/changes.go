@@ -86,7 +86,7 @@ func (c *checker) stamped(s *parcel.Sheet, session uint64) {
 }
 
 // followed checks a drained fill's decisions against its record and its commands. Its setting must change no more often than
-// was ordered. A successor knows only a bound on where a late change began, so such a change excuses the flips of its own kind.
+// was ordered. A late change whose place no readout has told a successor excuses the flips of its own kind.
 func (c *checker) followed(fill model.RunInfo) {
 	lone := len(c.sessions[fill.Fill]) == 1 || c.w.scripted
 	if c.w.punctual && slices.ContainsFunc(fill.Masks, func(m model.MaskChange) bool { return m.BeganID != 0 }) {

@@ -133,6 +133,7 @@ func (h *hostNode) call(readout int) {
 		c.presence = h.connect(to, func(far *socket) { far.onClosed = func() { far.owner.readout.duty.HungUp(message.Candidate) } })
 	}
 	hear := func(status wire.Status, ok bool) {
+		h.checker.answered(&message, &status)
 		if c.open = false; !ok {
 			h.duty.Unanswered(readout, h.findsHalted(to))
 			h.duty.Reconnected(readout)
