@@ -95,18 +95,23 @@ func (s *session) announcedUntil(block, first uint64) uint64 {
 	return a.id
 }
 
-// announced reports whether the readouts that the events need have heard an announcement, and any readout has saved it.
+// announced reports whether the readouts that the events need have heard an announcement and saved it.
 // The disks get no longer than a readout has to answer, so they cannot hold up a mask that is to stop a loss.
-func (s *session) announced(a *announcement) bool {
-	heard, saved := false, s.now.Sub(a.since) >= s.lead.node.calls.Silence
+func (s *session) announced(a *announcement) (some bool) {
 	for i := range s.fill.readouts {
-		if f := &s.fill.readouts[i]; f.announced == a.number {
-			heard, saved = true, saved || f.placesSaved
+		if s.fill.readouts[i].announced == a.number && !s.lead.awaitsWrite(s.now, s.fill, i) {
+			some = true
 		} else if s.lead.waitsFor(s.now, s.fill, i) {
 			return false
 		}
 	}
-	return heard && saved
+	return some
+}
+
+// awaitsWrite reports whether a readout still has time to save the last announcement, and is not known to have done so.
+func (l *lead) awaitsWrite(now time.Time, t *tracker, readout int) bool {
+	a, f := &t.stamps.announcing, &t.readouts[readout]
+	return min(a.block, a.id) != never && now.Sub(a.since) < l.node.calls.Silence && (f.announced != a.number || !f.placesSaved)
 }
 
 // awaitsPlaces reports whether a dispatcher that has stamped nothing has yet to hear a readout that may know where a change began.

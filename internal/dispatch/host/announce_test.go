@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -136,12 +135,43 @@ func TestALateMaskStaysThoughAllReadoutsRestartAsSoonAsItHasBegun(t *testing.T) 
 	}
 }
 
-// The readout with the fastest disk may be the one that a successor cannot reach.
-func TestOpenBugALateMaskWaitsOnlyForTheFastestDisk(t *testing.T) {
+func TestALateMaskWaitsForTheSlowestDiskThatIsInTime(t *testing.T) {
 	r, _ := lateMask(t)
 	r.machines[2].diskHangs = true
-	r.run(150 * ms)
-	openbug.Expect(t, len(r.ids(1, isMasked)) > 0, "G9: a slice has a late mask while a readout that is in time has yet to save its place")
+	if r.run(150 * ms); len(r.ids(1, isMasked)) > 0 {
+		t.Error("a slice has the mask, while a readout that is in time has yet to save its place")
+	}
+	r.machines[2].diskHangs = false
+	if r.run(40 * ms); len(r.ids(1, isMasked)) == 0 {
+		t.Error("no slice has the mask, though all readouts have saved its place")
+	}
+}
+
+func TestALateMaskStaysThoughTheFastestDiskIsLostAndAllReadoutsRestart(t *testing.T) {
+	r, host := lateMask(t)
+	old := r.machines[0].disk
+	for began := r.now; len(r.ids(1, isMasked)) == 0 && r.now.Sub(began) < time.Second; r.run(dispatch.TickEvery) {
+		for _, m := range r.machines[1:3] {
+			m.diskHangs = r.now.Sub(began) < 150*ms
+		}
+	}
+	before := r.ids(1, isMasked)
+	r.kill(host)
+	r.machines[0].disk = old
+	for i, m := range r.machines[:3] {
+		r.kill(i)
+		m.diskHangs, m.writing = false, false
+		r.start(i)
+	}
+	for _, m := range r.machines {
+		m.deaf = false
+	}
+	r.run(2 * time.Second)
+	r.finish(1)
+	lacking, fresh := r.ids(1, func(b built) bool { return !isMasked(b) }), r.ids(1, isMasked)
+	if len(before) == 0 || lacking.Span().End != fresh.Span().First {
+		t.Errorf("%v lack the mask and %v have it, of which the first dispatcher gave out %v", lacking, fresh, before)
+	}
 }
 
 func TestHungDisksHoldUpALateMaskOnlyForAMoment(t *testing.T) {

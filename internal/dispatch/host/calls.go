@@ -113,6 +113,9 @@ func (l *lead) call(now time.Time, readout int, call *wire.Call) (next time.Dura
 		}
 		about.Held = t.stamps.said(false)
 		t.noteCall(readout, &about, call.Brief)
+		if l.awaitsWrite(now, t, readout) { // slices wait for its answer
+			next = min(next, dispatch.TickEvery)
+		}
 		call.Fills = append(call.Fills, about)
 	}
 	return next
