@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/offline/export"
 	"valmont.example/kestrel/internal/offline/lumi"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 func TestEveryReaderSaysThatAnOutcomeIsLostInARecovery(t *testing.T) {
@@ -47,5 +48,11 @@ func TestEveryReaderSaysThatAnOutcomeIsLostInARecovery(t *testing.T) {
 	run.Drained = true
 	if noticeLostInRecovery(cmd, run, archive.AllBlocks); err != nil || !strings.Contains(notices.String(), known) || runState(run) != "partly lost" {
 		t.Errorf("the run is %s, and its readers are told %q (%v)", runState(run), notices, err)
+	}
+}
+
+func TestARunWhoseEndIsLostIsNotShownAsDone(t *testing.T) {
+	if state := runState(model.RunInfo{Drained: true, LostInRecovery: model.LostOutcomes{EndUnknown: true}}); state != "end unknown" {
+		t.Errorf("it is shown as %q", state)
 	}
 }

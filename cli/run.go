@@ -249,6 +249,8 @@ func runState(r model.RunInfo) string {
 		return "lost"
 	case r.Drained && len(r.LostInRecovery.Blocks) > 0:
 		return "partly lost"
+	case r.Drained && r.LostInRecovery.EndUnknown:
+		return "end unknown"
 	case r.Drained:
 		return "done"
 	case r.Ended:

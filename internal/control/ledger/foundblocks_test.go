@@ -327,3 +327,30 @@ func TestALostHistorysArchiveIsKeptIfItsEventsWereDecidedAgain(t *testing.T) {
 		}
 	}
 }
+
+// Readouts that have left a fill report no IDs of it. The run may then have gone on past the last block that the recovery knows.
+func TestARunSaysIfARecoveryHasLostItsEnd(t *testing.T) {
+	for _, readoutsTell := range []bool{false, true} {
+		r := newRig(t, 2)
+		r.cut(1, false)
+		r.park(span(0, blockIDs), 0, 1)
+		r.drain(0, 1)
+		r.pass(5 * time.Second)
+		rollBack := r.mirrorsNow()
+		r.end(1)
+		r.start("two")
+		r.goOnFrom(rollBack)
+		if readoutsTell {
+			r.end(1)
+		} else {
+			r.end(0)
+		}
+		for range 20 {
+			r.pass(time.Second)
+			r.drain(2, 3)
+		}
+		if run := r.Runs()[0]; !run.Drained || run.LostInRecovery.EndUnknown == readoutsTell {
+			t.Errorf("the readouts tell the end: %v; the run is %+v", readoutsTell, run)
+		}
+	}
+}

@@ -97,5 +97,6 @@ func (qu *queries) lostInRun(r *timeline.Run) (lost model.LostOutcomes) {
 		concerned.End = math.MaxUint64
 	}
 	lost.Known = hi.KnownOf(f, concerned)
+	lost.EndUnknown = f.Ended && !f.ReadoutsToldEnd() && (r.Next == nil || r.Next.Late)
 	return lost
 }

@@ -40,6 +40,8 @@ func (b Block) Lacking() ids.Set {
 type LostOutcomes struct {
 	IDs    ids.Set `json:"ids,omitempty"`    // in a block
 	Blocks ids.Set `json:"blocks,omitempty"` // in a run
+	// EndUnknown means that the recovery has lost the record of where a run ended, so it may have had more events.
+	EndUnknown bool `json:"end_unknown,omitempty"`
 	// Known is a sentence for people, with what the site does know, such as where the events were freed to.
 	Known string `json:"known,omitempty"`
 }

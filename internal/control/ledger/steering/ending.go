@@ -273,7 +273,7 @@ func (en *Endings) extend(f *timeline.Fill) {
 
 // endIsLost reports whether a recovery has lost a fill's end, and the readouts have left the fill and cannot tell it.
 func (en *Endings) endIsLost(f *timeline.Fill) bool {
-	return en.commits.Lossy && f.Last == nil && (f.Released == nil || *f.Released == 0)
+	return en.commits.Lossy && f.Last == nil && !f.ReadoutsToldEnd()
 }
 
 // endBeforeUnboundedBlock is for a fill whose end is lost. A block of it is known to have all its IDs only if the next

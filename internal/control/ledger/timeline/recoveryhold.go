@@ -46,3 +46,6 @@ func (fs *Fills) RunsHeldByRecovery() (held []ids.Run) {
 	}
 	return held
 }
+
+// ReadoutsToldEnd reports whether the readouts still held the fill when it ended here, and so could say how far it went.
+func (f *Fill) ReadoutsToldEnd() bool { return f.Released != nil && *f.Released > 0 }
