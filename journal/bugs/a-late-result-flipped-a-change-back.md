@@ -70,9 +70,34 @@ The dispatcher dies while slices near a late change still wait, no builder hands
 
 The successor then sees the same, wherever the change began. It could only wait for nodes that may never return, or its predecessor for disks that may never answer. Either would turn a few events under the neighbouring menu or mask, which their decisions record, into dead time for all events.
 
-**A second reading** found that argument sound for readouts that are away, and for disks that take over 0.25 s. But the dispatcher waits only for the fastest disk. If that readout is then away, and the others restart before writes that would have been in time, the change can still flip. That case is curable, and open (`TestOpenBugALateMaskWaitsOnlyForTheFastestDisk`).
-Waiting for every readout's write was tried. It held a late mask up for over 100 ms with sound disks, and so failed an existing test. The likely cause is that most readouts report their write only at their next call.
+**A second reading** found that argument sound for readouts that are away, and for disks that take over 0.25 s. It also found two curable cases, which follow.
 
-**A switch that is taken back late** is open too. The simulation's excuse was narrowed to successors that no readout had told the place, and seed 220 then failed. Menus b and c were ordered for block 5, one just after the other. The dispatcher had only the first, and used b up to block 8.
-Its successor was told that c began at block 8. But its orders no longer had b, so it gave c to the waiting events of blocks 6 and 7. The readouts' word would have to name the menu that was in force meanwhile.
-The narrow excuse is in the commit "Count a successor as told only if it hears the furthest place". The next commit takes it out, and it should return with the fix.
+## The slower disks
+
+The dispatcher waited only for the fastest disk. If that readout was then away, and the others restarted before writes that would have been in time, the change could still flip.
+
+| Option | Outcome |
+|---|---|
+| Wait for every readout's write | Held a late mask up for over 100 ms with sound disks, and failed an existing test. Most readouts reported their write only at their next call |
+| **The same, and call a readout every 10 ms until it has reported** | Built. The wait still ends 0.25 s after the announcement, which is what "a write that took over 0.25 s" means above |
+
+**Cost.** One hung disk, or one readout of `e605018`, now holds a late change up for the full 0.25 s. Before, all had to be so. A change that comes in time costs nothing.
+
+## A switch that is taken back late
+
+The simulation's excuse was narrowed to successors that no readout had told the place, and seed 220 then failed. Menus b and c were ordered for block 5, one just after the other. The dispatcher had only the first, and used b up to block 8.
+Its successor was told that c began at block 8. But control had deleted b from the schedule, so it gave c to the waiting events of blocks 6 and 7.
+
+| Option | Outcome |
+|---|---|
+| Have the readouts' word name the menu that was in force meanwhile | Not built. It needs a new field, and the orders would no longer name that menu's text |
+| Give the second switch the next block | Not built. A menu that an operator has taken back in time would decide a block |
+| **Keep the first change in the schedule** | Built. Postponed changes could already share a block, so `e605018` reads such orders |
+
+Builders are not sent a menu that has no block. The orders grow by one entry for each switch, and no longer for each block that has one. Reading found three more ways in which the orders lost a menu that was in use:
+
+- Control postponed all the changes of one block together. A dispatcher's report now has the number of the first that was late.
+- A dispatcher that got two changes late, one after the other, reported both where the second began. That held for masks too.
+- A new switch dropped all changes before the one that was due at the first open block, although that one might be late. A change now goes only once a closed block has shown a later one.
+
+The narrow excuse is back. Other changes had shifted seed 220 by then, so that it passed anyway. `TestASuccessorKeepsToAMenuThatWasTakenBackLate` is what guards the fix.

@@ -177,3 +177,25 @@ func TestADispatcherMovesNoChangeThatBeganInAClosedBlock(t *testing.T) {
 		t.Errorf("with the IDs below %d closed, the schedule is %+v", open, s)
 	}
 }
+
+// The dispatcher may lack the second menu without knowing it, and a successor then needs the first.
+func TestASwitchDropsAMenuOnlyOnceAClosedBlockHasShownTheNext(t *testing.T) {
+	for _, c := range []struct {
+		firstOpen  uint64
+		lastClosed string // the menu of the block before that one
+		oldest     string
+	}{{3, "first", "first"}, {4, "first", "first"}, {4, "second", "second"}} {
+		r := newRig(t, 1)
+		r.cut(6, false)
+		f := r.fills.Get(1)
+		f.Schedule.Menus = []model.MenuChange{{Menu: "first"}, {FromBlock: 3, Menu: "second", Number: 1}}
+		f.NoteMenu(c.firstOpen-1, c.lastClosed)
+		f.FirstOpen = c.firstOpen
+		if _, err := r.SwitchMenu("op", r.PutMenu("op", model.Menu{Version: "third", Text: []byte("third")}, r.clock).Version, r.clock); err != nil {
+			t.Fatal(err)
+		}
+		if f.FirstOpen = 0; f.Schedule.Menus[0].Menu != c.oldest {
+			t.Errorf("%+v: the schedule is %+v", c, f.Schedule.Menus)
+		}
+	}
+}

@@ -19,8 +19,11 @@ import (
 // readInStageTwo lists the conditions that any of a run's menus reads in stage two, or only those that one waits for.
 func (qu *queries) readInStageTwo(r *timeline.Run, onlyAwaited bool) []string {
 	menus, names := map[string]bool{}, map[string]bool{}
-	for _, change := range r.OwnFill.FullSchedule().Menus {
-		menus[conditions.Base(change.Menu)] = true
+	schedule := r.OwnFill.FullSchedule()
+	for i, change := range schedule.Menus {
+		if !schedule.Superseded(i) {
+			menus[conditions.Base(change.Menu)] = true
+		}
 	}
 	for _, menu := range r.MovedMenus() {
 		menus[menu] = true

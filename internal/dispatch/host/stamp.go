@@ -118,6 +118,9 @@ func (st *stamps) followMenus(ordered *model.Schedule) {
 	menus[0].from = 0 // control drops the changes whose blocks are all closed
 	st.menus = st.menus.splice(st.fixedBlock, menus)
 	st.late.Menus = st.menus.delays(due)
+	for i, delay := range st.late.Menus {
+		st.late.Menus[i].Change = ordered.Menus[delay.Change].Number
+	}
 }
 
 // followMasks applies the ordered changes of mask. A change that would begin before the beam time of its command is
@@ -213,7 +216,7 @@ func (s *session) neededMenus() map[string][]byte {
 	menus, needed := s.followed().menus, map[string][]byte{}
 	var budget model.MenuBudget
 	for _, step := range slices.Backward(menus[menus.after(open)-1:]) {
-		menu := step.value
+		menu, _ := menus.at(step.from) // a step has no block if the next begins at the same one
 		if _, listed := needed[menu]; listed {
 			continue
 		}

@@ -15,7 +15,7 @@ func TestAnOrderThatComesLateBeginsAtTheHeadAndIsReported(t *testing.T) {
 	st := newStamps()
 	st.follow(&ordered)
 	st.fixedBlock, st.fixedID = 5, 450
-	ordered.Menus = append(ordered.Menus, model.MenuChange{FromBlock: 3, Menu: "b"}, model.MenuChange{FromBlock: 9, Menu: "c"})
+	ordered.Menus = append(ordered.Menus, model.MenuChange{FromBlock: 3, Menu: "b", Number: 1}, model.MenuChange{FromBlock: 9, Menu: "c", Number: 2})
 	ordered.Masks = append(ordered.Masks, model.MaskChange{FromID: 100, Boards: two}, model.MaskChange{FromID: 800})
 	check := func(want model.Late) {
 		t.Helper()

@@ -43,19 +43,16 @@ func (s steps[T]) splice(position uint64, ordered steps[T]) steps[T] {
 	return append(kept, ordered[ordered.after(position):]...)
 }
 
-// delays lists the ordered steps that s does not follow at once, each with the position from which the two agree again.
+// delays lists the ordered steps that s does not follow at once, each with the position at which s takes that step or a later one.
 func (s steps[T]) delays(ordered steps[T]) (delays []model.Delay) {
 	for i, st := range ordered {
 		began := st.from
-		if own, _ := s.at(began); slices.Contains(ordered[i:], step[T]{began, own}) {
-			continue // it was in time, though a later step at the same position may not be
-		}
 		for began != never {
 			own, ownUntil := s.at(began)
-			wanted, until := ordered.at(began)
-			if own == wanted {
+			if slices.ContainsFunc(ordered[i:], func(o step[T]) bool { return o.from <= began && o.value == own }) {
 				break
 			}
+			_, until := ordered.at(began)
 			began = min(ownUntil, until)
 		}
 		if began != st.from && began != never {

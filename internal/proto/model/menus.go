@@ -47,16 +47,26 @@ func (b *MenuBudget) Admits(text []byte) bool {
 }
 
 // NamedMenus lists the versions that the orders name, each once: the one in force, and then those of the fills, the newest first.
+// Those of superseded changes come last.
 func (o *Orders) NamedMenus() (versions []string) {
-	var changes []MenuChange
-	for _, late := range o.Late {
-		changes = append(changes, late.Menus...)
+	var changes, superseded []MenuChange
+	add := func(s *Schedule) {
+		for i, change := range s.Menus {
+			if s.Superseded(i) {
+				superseded = append(superseded, change)
+			} else {
+				changes = append(changes, change)
+			}
+		}
 	}
-	for _, open := range o.Open {
-		changes = append(changes, open.Menus...)
+	for i := range o.Late {
+		add(&o.Late[i].Schedule)
+	}
+	for i := range o.Open {
+		add(&o.Open[i].Schedule)
 	}
 	listed := map[string]bool{"": true}
-	for _, change := range slices.Backward(append(changes, MenuChange{Menu: o.Menu})) {
+	for _, change := range slices.Backward(slices.Concat(superseded, changes, []MenuChange{{Menu: o.Menu}})) {
 		if !listed[change.Menu] {
 			versions, listed[change.Menu] = append(versions, change.Menu), true
 		}

@@ -12,7 +12,8 @@ import (
 // Schedule is the menus and masks of a fill. Control fixes where each begins, so
 // every dispatcher stamps a slice alike, with no word from any other.
 type Schedule struct {
-	// Menus and Masks are in order. Menus begins with block 0.
+	// Menus and Masks are in order. Menus begins with block 0. A change that the next has taken back stays in it, since a
+	// dispatcher that got the next one late has used its menu meanwhile.
 	Menus []MenuChange `json:"menus,omitempty"`
 	Masks []MaskChange `json:"masks,omitempty"`
 }
@@ -68,13 +69,19 @@ type Late struct {
 type Delay struct {
 	Due   uint64 `json:"due"`
 	Began uint64 `json:"began"`
-	// Change is the index in the schedule of the first that was late. Any before it with the same position were in time.
+	// Change is the first that was late: a mask's index in the schedule, or a menu's Number. Any before it with the same
+	// position were in time.
 	Change int `json:"change"`
 }
 
 // MenuAt is the index in Menus of a block's menu.
 func (s *Schedule) MenuAt(block uint64) int {
 	return max(sort.Search(len(s.Menus), func(i int) bool { return s.Menus[i].FromBlock > block }), 1) - 1
+}
+
+// Superseded reports whether the change at an index of Menus has no block, because the next begins at the same one.
+func (s *Schedule) Superseded(i int) bool {
+	return i+1 < len(s.Menus) && s.Menus[i+1].FromBlock == s.Menus[i].FromBlock
 }
 
 // MenuChanges is how many changes of menu have been ordered.

@@ -54,12 +54,11 @@ func DueFrom(delays []model.Delay, from uint64) []model.Delay {
 	return slices.DeleteFunc(slices.Clone(delays), func(d model.Delay) bool { return d.Due < from })
 }
 
-// BeganAt is where a change began, given its index in the schedule and the position at which it was due.
-// Menus need no index, since no two are due at one block.
-func BeganAt(delays []model.Delay, index int, due uint64) uint64 {
+// BeganAt is where a change began, given what model.Delay calls it and the position at which it was due.
+func BeganAt(delays []model.Delay, change int, due uint64) uint64 {
 	began := due
 	for _, delay := range delays {
-		if delay.Due == due && index >= delay.Change {
+		if delay.Due == due && change >= delay.Change {
 			began = max(began, delay.Began)
 		}
 	}

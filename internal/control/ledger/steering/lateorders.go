@@ -1,7 +1,6 @@
 package steering
 
 import (
-	"math"
 	"slices"
 
 	"valmont.example/kestrel/internal/control/ledger/bulletin"
@@ -31,7 +30,10 @@ func (sd *Schedules) NoteLate(f *timeline.Fill, report nodeapi.BlockReport) {
 	}
 	menus, masks := slices.Clone(f.Schedule.Menus), slices.Clone(f.Schedule.Masks)
 	for i := 1; i < len(menus); i++ {
-		if began := max(bulletin.BeganAt(late.Menus, math.MaxInt, menus[i].FromBlock), menus[i-1].FromBlock); began > menus[i].FromBlock {
+		if menus[i].FromBlock == 0 { // a DueBlock of 0 means none, so this one's place is left to the readouts
+			continue
+		}
+		if began := max(bulletin.BeganAt(late.Menus, menus[i].Number, menus[i].FromBlock), menus[i-1].FromBlock); began > menus[i].FromBlock {
 			menus[i].DueBlock, menus[i].FromBlock = menus[i].Due(), began
 		}
 	}

@@ -112,9 +112,7 @@ func (sd *Schedules) scheduleMenu() {
 		s := f.FullSchedule()
 		change := model.MenuChange{FromBlock: sd.DueBlock(f), Menu: sd.Head.Menu, Number: s.MenuChanges() + 1}
 		sd.beginScheduling(f)
-		kept := slices.Clone(s.Menus[s.MenuAt(f.FirstOpen):])
-		kept = slices.DeleteFunc(kept, func(c model.MenuChange) bool { return c.FromBlock == change.FromBlock })
-		f.Schedule.Menus = append(kept, change)
+		f.Schedule.Menus = append(slices.Clone(f.MenusNotOver()), change)
 		sd.fills.Save(f)
 	}
 }

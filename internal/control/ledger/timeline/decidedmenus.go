@@ -20,7 +20,12 @@ type LateMenu struct {
 // NoteMenu records the changes that a block lacks, given a menu that decided some of it. It reports whether there are any.
 func (f *Fill) NoteMenu(block uint64, menu string) (late bool) {
 	marked, moves := f.Marked(block), f.RunOfBlock(block).OwnMoves()
-	due := slices.DeleteFunc(slices.Clone(f.Schedule.Menus), func(c model.MenuChange) bool { return c.Due() > marked })
+	var due []model.MenuChange
+	for i, change := range f.Schedule.Menus {
+		if change.Due() <= marked && !takenBack(change, f.Schedule.Menus[i+1:]) {
+			due = append(due, change)
+		}
+	}
 	if len(due) == 0 || slices.Contains(moves.Former, conditions.Base(menu)) { // an earlier move could have led from any menu to this one
 		return false
 	}
@@ -38,4 +43,22 @@ func (f *Fill) NoteMenu(block uint64, menu string) (late bool) {
 		f.LateMenus[at].Began = max(f.LateMenus[at].Began, block+1)
 	}
 	return len(lacked) > 0
+}
+
+// takenBack reports whether the next change was ordered for the block at which this one was to begin.
+func takenBack(change model.MenuChange, later []model.MenuChange) bool {
+	return len(later) > 0 && (later[0].Due() == change.Due() || later[0].Due() == change.FromBlock)
+}
+
+// MenusNotOver returns the changes whose menus a dispatcher may still need. A change is over only once a closed block
+// has shown that a later one has begun, since that may have come late.
+func (f *Fill) MenusNotOver() []model.MenuChange {
+	schedule, shown := f.FullSchedule(), f.FirstOpen
+	for _, late := range f.LateMenus {
+		shown = min(shown, late.Due)
+	}
+	if shown == 0 {
+		return schedule.Menus
+	}
+	return schedule.Menus[schedule.MenuAt(shown-1):]
 }

@@ -24,8 +24,9 @@ type MoveRecord struct {
 // ScheduledMenus lists the menus that are scheduled for the run and its tail, from a marked block on.
 func (r *Run) ScheduledMenus(from uint64) (versions []string) {
 	schedule := r.OwnFill.FullSchedule()
-	for i, change := range schedule.Menus[schedule.MenuAt(from):] {
-		if i == 0 || r.Next == nil || change.FromBlock < r.Next.Marked || r.Next.Late {
+	first := schedule.MenuAt(from)
+	for i, change := range schedule.Menus[first:] {
+		if !schedule.Superseded(first+i) && (i == 0 || r.Next == nil || change.FromBlock < r.Next.Marked || r.Next.Late) {
 			versions = append(versions, conditions.Base(change.Menu))
 		}
 	}
