@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/siteversion"
 )
 
@@ -205,4 +207,19 @@ func TestADiskThatNeverKnewTheLedgerIsNoLostDisk(t *testing.T) {
 			t.Errorf("with the disk replaced: %v, the recovery says %+v", replaced, state)
 		}
 	}
+}
+
+// The store went down after it had learnt the ledger's ID, and before any commit had reached its disk.
+func TestOpenBugAStoreThatNeverHadAMirrorCountsAsEmptied(t *testing.T) {
+	r := newRig(t, 2)
+	r.cut(1, true)
+	r.park(span(0, blockIDs), 0, 1)
+	r.addDisk(site.Node{Role: site.Store, Index: 6, Host: "new", Rack: 1})
+	young := r.disks[6]
+	young.next.Ledger = r.call(young).Ledger
+	r.call(young) // the reply is lost
+	young.silent = true
+	r.pass(5 * time.Second)
+	young.silent = false
+	openbug.Expect(t, len(r.loseDisks(0).Held) > 0, "a recovery holds stage two although only one rack is lost")
 }
