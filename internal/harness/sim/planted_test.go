@@ -181,6 +181,7 @@ var plantedBugs = []plantedBug{
 
 // plantedWith names, for a bug that a second check would hide, the bug that takes that check away.
 var plantedWith = map[string]string{
+	"a menu changes in an open block":            "a late menu begins unannounced",
 	"a restarted readout forgets a late menu":    "a late menu ignores kept slices",
 	"a restarted readout forgets a late mask":    "a late mask ignores kept slices",
 	"a segment that is in no record is deleted":  "a stale ledger goes on",
