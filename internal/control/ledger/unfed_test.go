@@ -8,6 +8,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -223,4 +224,19 @@ func TestAForcedStopReachesTheDispatcherOfAnEndedFill(t *testing.T) {
 	if late := r.Orders().LateFill(1); late == nil || !late.Forced {
 		t.Errorf("a new leader's orders have %+v", late)
 	}
+}
+
+func TestOpenBugAClosedBlockBeginsToAwaitFeedersAtItsFillsEnd(t *testing.T) {
+	r := newRig(t, 2)
+	r.fills.Get(1).External = true
+	r.fills.Save(r.fills.Get(1))
+	r.cut(1, false)
+	r.park(graded(parcel.ProvisionalDead, span(0, 100)), 1, 3)
+	r.pass(time.Second)
+	r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout, Index: 1}, FedFill: 1}, r.clock)
+	r.judgedFrom()
+	before := r.blocks(1)[0]
+	r.endUnfed()
+	openbug.Expect(t, before.State == model.Damaged && !before.AwaitsResults && r.blocks(1)[0].AwaitsResults,
+		"a closed block that awaited nothing begins to await feeders")
 }
