@@ -62,12 +62,29 @@ The slack sets how often Go's monitor thread polls in each of a thousand process
 
 At 25,000 events/s with the faults, one fill had a worst residence of 493 ms. It had been about 920.
 
+## The result, beside the last release
+
+**No rate has passed three fills of three, and the aim of 100,000 events/s is missed.** `e605018` and `64e76c2d` took `fan-in-faults.yaml` in turn at 80,000 events/s, on new seeds. The machine's memory had been touched once beforehand, because a new machine's first fill costs more. The host was busy. The fifth column is how long the 32 cores waited for it in all.
+
+| Program | Result | Dead events, of 2.3 million | Worst residence, ms | Waited, s | Nodes; generator, in CPU-s/GB |
+|---|---|---|---|---|---|
+| `e605018` | Failed | 935,951 | 4,382 | 1,266 | 2.94; 1.38 |
+| `64e76c2d` | Failed | 814,340 | 4,439 | 400 | 2.58; 0.72 |
+| `e605018` | Failed | 2,069,561 | 9,872 | 827 | 12.73; 7.85 |
+| `64e76c2d` | Shed | 0 | 1,489 | 80 | 1.94; 0.46 |
+| `e605018` | Failed | 1,049,293 | 4,424 | 142 | 3.12; 1.53 |
+| `64e76c2d` | Shed | 0 | 1,509 | 96 | 1.89; 0.48 |
+
+Each of the new program's failures began in the second in which the host began to take cores. In the first it took 13 to 16 for the rest of the fill. In the others it took 3 to 7 for some seconds at a time, and the site was building whole events again about 2 s after each spell. The costs are for each GB that was not dead time, and shedding lowers them.
+
+On quiet hosts, the three fills at 80,000 events/s with a fixed window of 0.22 or 0.25 s all passed, with worst residences of 814, 950 and 751 ms. They were of three slightly different builds, so they are no top rate. With no faults, 92,000 passed four fills of nine, over the variants above. The nodes then cost 1.9 to 2.0 CPU-s/GB, where the aim is 1.5. Nothing was gained in the farm's, the stores' or control's own work on a byte: their profiles are flat, and no one item that we could remove was over 2% of the site.
+
 ## Wrong guesses
 
 - **That the first fix of the meter worked.** It asked which nodes had the same host, and on a local site each has a loopback address of its own. Eighteen fills ran before a count of refusals showed that the rule was off. The planner's trace now has the reading.
 - **That failures began with the first killed builder.** Our own tool read 8,000 files of `/proc` in that second. Without it, failures began when the rack returned, or at control's change of leader, unless the rate was near the machine's limit.
 - **That the returning store drew all writes.** Every builder's writes take 250 to 600 ms at about 22.2 s, a second after the rack's return. But no store gets over 1.9 times its share. The disk discards 800 MB a second just before, so we suspect the file system's journal. That was not shown.
-- **Counting the cores as a full shared resource while a backlog waits,** so that a returning rack gets no copies to prove itself on. It also stops retries from being halved, and one of eight calm fills of the site's model then wasted 328 ms of beam in place of 191. It was taken back.
+- **Counting the cores as a full shared resource while a backlog waits,** so that a returning rack gets no copies to prove itself on. It also stops retries from being halved, and one of eight calm fills of the site's model then wasted 328 ms of beam in place of 191. It was taken back (`790d362c`).
 - **Weighting every slice by its size, and stretching slices on every site.** That failed four tests of the planner on small sites and one of the site's model. Only slivers and large slices are treated differently now.
 
 ## What is left
