@@ -82,8 +82,10 @@ func (d *Dispatcher) falters(now time.Duration, a *attempt) bool {
 	if now-b.heard > 2*gap && d.builders.heard-b.heard > gap {
 		return true
 	}
-	// On a site that is short, one builder may fetch slowly because others have taken its share.
-	return b.crawls && a.seen.Stage == wire.Fetching && !d.planner.Short() && d.planner.SharedBusy() < 1
+	// A long stage one may be the events' doing or the builder's. If it is the events', the hedge parks them sooner.
+	limps := b.crawls && a.seen.Stage == wire.Fetching || a.seen.Stage == wire.Judging && a.from == fromFresh && now-a.given > 5*d.usual(a)/2
+	// On a site that is short, one builder may be slow because others have taken its share.
+	return limps && !d.planner.Short() && d.planner.SharedBusy() < 1
 }
 
 // fewFalter reports whether faltering is a builder's own fault. If many falter at once, or they share busy processors, they

@@ -34,3 +34,26 @@ func TestADispatcherThatTakesOverKeepsTheRungUntilSlowSlicesHaveShownItsCapacity
 		}
 	}
 }
+
+// Its first slices are whole, and cannot be taken back from the readout's queue.
+func TestANewDispatcherDoesNotOverloadAReadoutThatHasJustSlowed(t *testing.T) {
+	r := newRig(large(1).with(medium))
+	r.run(2 * s)
+	r.ports[0].speed = 0.2
+	r.pauseFarm(300 * ms)
+	r.takeOver()
+	if lostOnlyAtFirst(t, r) {
+		t.Error(r)
+	}
+}
+
+func TestANewDispatcherDoesNotFloodStoresThatHaveJustSlowed(t *testing.T) {
+	r := newRig(large(1).with(dearParking))
+	r.run(2 * s)
+	r.stores = 0.25
+	r.pauseFarm(400 * ms)
+	r.takeOver()
+	if lostOnlyAtFirst(t, r) {
+		t.Error(r)
+	}
+}

@@ -64,6 +64,8 @@ type Planner struct {
 	// These are as of the last Tick. rate is the beam's, in events a second.
 	ticked           time.Duration
 	rate, sharedBusy float64
+	// tookOver means that the beam had begun long before the first Tick.
+	tookOver bool
 
 	// This is what it has measured.
 	capacity  capacity
@@ -111,6 +113,7 @@ func New(c Config, run Run) *Planner {
 // Tick brings the measurements up to date, and computes the ladder's step from them. So many builders are present, and so many attempts are open.
 func (pl *Planner) Tick(now, elapsed time.Duration, builders float64, open int) {
 	t, c := pl.timing, &pl.capacity
+	pl.tookOver = pl.tookOver || elapsed > t.Park && !c.measured
 	pl.rate = pl.run.Rate(now, t.Park)
 	b := pl.backlog(now)
 	pl.followCatchUp(now, b)

@@ -45,7 +45,7 @@ func (pl *Planner) retrying(now time.Duration, b backlog, lowest float64) bool {
 	}
 	due := now >= r.next && (r.measured == 0 || lowest < doubtedBelow*r.measured)
 	// Where all nodes share the same processors, two steps mostly move work about, so the estimate is worth little.
-	shared := pl.sharesFullProcessors()
+	shared := pl.sharesFullProcessors() && b.reach < pausedBacklog*b.room
 	safe := c.eventsPerS() > pl.rate*(1-tolerance) && b.reach < allowedBacklog*b.room
 	if wanted := shared || due && !pl.explained(); !wanted || !safe || now < r.ended+t.Park {
 		return false

@@ -28,6 +28,10 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 	if pl.flying < leastInFlight {
 		return true
 	}
+	// A successor cannot tell whether the site has just slowed, so its window starts small, and grows as results come.
+	if pl.tookOver && !c.measured && pl.rate > 0 && pl.inFlight.events >= pl.rate*max(longest/2, catchUpWindow*pl.Inherited()).Seconds()+c.fresh.done.events/2 {
+		return false
+	}
 	// Slices that share processors only slow one another, and those that begin together leave the processors idle in turns.
 	if pl.SharesBusyProcessors() && (pl.inFlight.events > pl.sharedWindow() || now < pl.catchUp.next) {
 		return false

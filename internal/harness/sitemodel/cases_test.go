@@ -104,6 +104,8 @@ func TestAShortage(t *testing.T) {
 			name: "all ports are halved", Fill: fill(ports(45_000), 15*s, Fault{5 * s, ScalePorts(60, 0.5, ForGood)}), seeds: 8,
 			want: []limit{dead(0.18)},
 		},
+		// The top level carries about a fifth more than this site's top rate.
+		{name: "118% of the top rate", Fill: fill(fanIn(77_000), 12*s), seeds: 1, want: []limit{dead(0), residence(1650 * ms)}},
 		// Building in two steps saves little on this site. If it still decides 95% of its top rate, it loses 22% of this fill.
 		{name: "130% of the top rate", Fill: fill(fanIn(85_000), 10*s), seeds: 1, want: []limit{dead(0.22)}},
 	})
