@@ -279,9 +279,7 @@ func (pl *Planner) needsCertainty(lasted time.Duration) bool {
 
 // needed is the events a second that a step must carry to bring the backlog to where it is held. It is infinite if the best step is called for.
 func (pl *Planner) needed(b backlog) float64 {
-	// A step that waits for a late readout once more adds that wait to the age of every event.
-	added := max(pl.waits.provenDelay()*time.Duration(pl.step().rounds())-pl.flow.waited, 0)
-	if b.reach+pl.rate*added.Seconds() > mostBacklog*b.room {
+	if b.reach > mostBacklog*b.room {
 		return math.Inf(1)
 	}
 	// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.

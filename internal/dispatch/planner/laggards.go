@@ -123,7 +123,6 @@ func (pl *Planner) surveyLaggards(now time.Duration) {
 	}
 	// A readout that only answers late sends whatever it is asked for, which says nothing of its capacity.
 	delayed := pl.waits.provenDelay() > standsOutAfter/2
-	pl.measuringLaggard = false
 	for i := range pl.lags {
 		l, m := &pl.lags[i], &machines.all[machines.of[i]]
 		// Builders that are slow themselves mostly wait for many readouts, and single one out only by chance.
@@ -142,8 +141,6 @@ func (pl *Planner) surveyLaggards(now time.Duration) {
 		}
 		if m.standsOut = true; l.sent-l.since >= lagMemory(t) && now-l.sent <= lagMemory(t) {
 			m.sending = max(m.sending, l.eventsPerS(t))
-		} else if m.last == 0 && l.lasted(t, now) < 2*lagMemory(t) {
-			pl.measuringLaggard = true
 		}
 	}
 }
@@ -158,15 +155,6 @@ func (pl *Planner) leastLag(m *machine) time.Duration {
 		return 0
 	}
 	return max(pl.timing.Patience, 2*(pl.flow.typical-pl.flow.waited))
-}
-
-// cautiousEvents is the most events that may be in flight while a new dispatcher finds out how slow a readout is, or
-// infinity at any other time. Its whole backlog could keep a slow port busy for seconds, and cannot be taken back.
-func (pl *Planner) cautiousEvents() float64 {
-	if pl.capacity.measured || !pl.measuringLaggard || pl.rate == 0 {
-		return math.Inf(1)
-	}
-	return pl.rate * lagMemory(pl.timing).Seconds() / 2
 }
 
 // Sends reports whether builders are waiting for a readout, which sends them a useful part of the beam.

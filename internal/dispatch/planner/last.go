@@ -33,9 +33,6 @@ func (pl *Planner) addSlowReadouts(b backlog) (added bool) {
 	if l.declared.Start.Empty() || pl.waits.provenDelay() >= pl.timing.Park/4 {
 		return false
 	}
-	if c.eventsPerS() > apart*pl.rate { // the backlog is going by itself
-		return false
-	}
 	least := leastBacklog
 	if !c.flowing() { // the readout may only be catching up after a pause
 		least = pausedBacklog

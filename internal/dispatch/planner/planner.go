@@ -79,8 +79,6 @@ type Planner struct {
 	lags      []lag // by readout
 	// sweeping counts the recent reports that named many readouts as laggards.
 	sweeping float64
-	// measuringLaggard means that a readout has just begun to stand out, and its speed is not yet known.
-	measuringLaggard bool
 
 	// This is what it has decided.
 	ladder      ladder

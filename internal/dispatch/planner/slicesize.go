@@ -76,7 +76,7 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 		events = min(events, max(max(pl.run.Rate(pl.ticked, pl.timing.Park), pl.catchUpRate())*max(pl.timing.Park/leastInFlight, pl.timing.Gather).Seconds(), leastInherited))
 	}
 	if pl.catchUp.on() {
-		return uint64(max(min(events, max(pl.catchUp.sliceEvents(), shared), pl.cautiousEvents()/timing.Depth), 1))
+		return uint64(max(min(events, max(pl.catchUp.sliceEvents(), shared)), 1))
 	}
 	// The builder gets more than a modest slice only once it is known to have the time.
 	eventsIn := func(bytes int) float64 { return float64(bytes) * enlarged(each.fetched) / max(s.eventBytes, 1) }
@@ -91,7 +91,7 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 	if pl.sharedBusy < 1 { // otherwise smaller slices would cost the bottleneck more messages
 		modest = max(min(modest, within(pl.timing.Park/2, pl.flow.pace)), modest/4)
 	}
-	return uint64(max(min(events, max(modest, grown, shared), pl.cautiousEvents()/timing.Depth), 1))
+	return uint64(max(min(events, max(modest, grown, shared)), 1))
 }
 
 // sharedSliceEvents is the size of a slice if hundreds of readouts and the farm keep one machine busy, and otherwise 0. A

@@ -22,7 +22,7 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 	if pl.onlyLacksProcessors() {
 		return pl.flying < leastInFlight || pl.building() < pl.buildingWindow() && pl.inFlight.events < mostWindows*pl.buildingWindow()
 	}
-	if pl.catchUpWaits(now) || pl.inFlight.events >= pl.cautiousEvents() {
+	if pl.catchUpWaits(now) {
 		return false
 	}
 	if pl.flying < leastInFlight {
