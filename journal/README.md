@@ -19,6 +19,8 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [succession.md](succession.md): Who dispatches, without consensus.
 - [dispatch-hosts.md](dispatch-hosts.md): Dispatch on farm nodes, the cost of the readouts' loads, and one way to stop a fill.
 - [the-calendar.md](the-calendar.md): Why builders do not take turns by a calendar, with the figures of its prototype.
+- [a-faltering-builder.md](a-faltering-builder.md): Hedging a hung or limping builder before its slice is late.
+- [a-site-with-slow-slices.md](a-site-with-slow-slices.md): Why the planner throttled a site that had room, and what is left of its faults at the peak.
 - [the-control-of-load.md](the-control-of-load.md): The planner as a package of its own, when it climbs and comes down, and the estimates that could not be deleted.
 - [the-handover.md](the-handover.md): Attempts that outlive their dispatcher, steady office, and what each part gains.
 - [one-model.md](one-model.md): Scheduling from measured capacity, what each part gains, and old against new on many machines.

@@ -100,6 +100,8 @@ The final program ran on another machine, one site at a time. `e605018` did not 
 
 ## Still open
 
+This was the state at the time. [A later entry](a-site-with-slow-slices.md) has the present one.
+
 - The rules for shared processors depend on the readouts' reading of the machine's load. In the fills at 125,000 that stayed near 55%, so none of them acted, and up to ten readouts were chosen to be fetched last. We do not know why the reading was so low.
 - At 130% of its top rate, the model's site of 480 readouts decides far more than that top rate, but has up to 7.8% dead time over seven seeds. It had 13 to 18% before, and none in the one seed that we ran at `7d90ee32`.
 - With a retransmission timeout of 200 ms, losing 1% of the packets still sheds in two seeds of six.

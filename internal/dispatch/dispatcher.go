@@ -7,6 +7,7 @@
 //
 //   - assign.go serves the earliest deadline that can still be met, and builders.go ranks the builders.
 //   - hedge.go gives out a late slice again, and pays for such copies from what the beam leaves of the shared resources.
+//     falter.go finds the builders that hang or limp, before their slices are late.
 //   - kept.go takes over the attempts of an earlier dispatcher.
 //   - release.go and deadtime.go tell the readouts what they may free.
 //

@@ -94,6 +94,10 @@ func (c *catchUp) sliceEvents() float64 { return max(float64(c.events/c.results)
 // a first result counts for much.
 func (c *catchUp) isSliver(a *Attempt) bool { return c.on() && a.Events < c.events/c.results/4 }
 
+// fillsPipeline reports whether a successor's own slices have not yet had the time to end. The few results that come sooner,
+// such as those of cancelled copies, would show a site that delivers next to nothing.
+func (c *catchUp) fillsPipeline(now time.Duration) bool { return now < c.began+c.usual() }
+
 // usualInFlight is the events that the beam alone would keep in flight.
 func (pl *Planner) usualInFlight() float64 { return pl.catchUpRate() * pl.catchUp.usual().Seconds() }
 

@@ -91,7 +91,7 @@ func (pl *Planner) Measure(now time.Duration, a *Attempt, r wire.Result) (own, u
 	if r.Ending != wire.Durable || !pl.catchUp.isSliver(a) {
 		pl.sizer.learn(a, r, done, pl.capacity.prices.judging.of(done.judged, done.examined))
 	}
-	if !a.Trial {
+	if !a.Trial && !pl.catchUp.fillsPipeline(now) {
 		pl.capacity.note(now, a, r, done)
 		pl.noteProbe(a, r)
 	}

@@ -7,9 +7,10 @@
 //  1. Measure (capacity.go, laggards.go). While work waits, what the site delivers is the limit of the resource at which attempts
 //     spend their time. costs.go converts that limit into what each step would carry.
 //  2. Keep queues short (window.go). The work in flight is bounded by the time that it takes at that limit. delay.go allows for a
-//     readout that only answers late, and catchup.go paces a backlog.
+//     readout that only answers late and for stray late packets, and catchup.go paces a successor's backlog.
 //  3. Climb late (ladder.go). The readouts' memory absorbs a shortage first, and then their spills (spill.go). The ladder is climbed
-//     when the backlog would outgrow about half of the memory before a step could act. A slow readout is first fetched last (last.go).
+//     when the backlog is well past its calm size, and would outgrow about half of the memory before a step could act. A slow
+//     readout is first fetched last (last.go).
 //  4. Take the lowest step that carries the beam and brings the backlog down to a quarter of the memory. A filling buffer can
 //     raise the level (buffer.go) and limits parking (parking.go). Dead time comes only when a memory is nearly full (memory.go).
 //  5. Believe a trial over an estimate. The lowest step is tried when its estimate is in doubt (retry.go), whole slices show

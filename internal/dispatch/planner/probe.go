@@ -97,7 +97,8 @@ func (pl *Planner) judgeProbe(now time.Duration) {
 	if p.stretch > 0 {
 		usual = min(usual, p.usualWait)
 	}
-	excess, tolerated := p.wholeWaits.mean()-usual, round/16+c.machines.chance(pl.flow.waited)
+	// Where calm slices are slow, much of their time is a wait for the slowest readout, though that one keeps up.
+	excess, tolerated := p.wholeWaits.mean()-usual, round/16+max(c.machines.chance(pl.flow.waited), pl.flow.calm-round/4)
 	stretch, rest := p.stretch, round
 	switch {
 	case p.wholeWaits.attempts == 0:

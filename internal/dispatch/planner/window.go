@@ -70,7 +70,7 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 		return pl.inFlight.events < min(c.eventsPerS(), pl.trend.eventsPerS())*(longest+pl.delay()+max(f.typical-f.waited-f.writing, 0)).Seconds()
 	}
 	// A limit that is not yet known is not met with more than the site has been seen to take.
-	return pl.rate == 0 || pl.inFlight.events < max(pl.rate, c.eventsPerS())*(longest+pl.delay()+f.typical-f.waited).Seconds()
+	return pl.rate == 0 || pl.inFlight.events < max(pl.rate, c.eventsPerS())*(longest+pl.delay()+max(f.typical-f.waited, pl.Inherited())).Seconds()
 }
 
 // HasRoomForSpilled reports whether one more slice of spilled events would leave the beam a short queue. Twice the

@@ -59,10 +59,13 @@ func TestTheFaultsOfTheFanInScenario(t *testing.T) {
 func TestTheBriefsTestOnManyMachines(t *testing.T) {
 	with := func(length time.Duration, faults ...Fault) Fill { return fill(manyMachines(), length, faults...) }
 	within := func(most time.Duration) []limit { return []limit{residence(most), nothingShed} }
+	worse := manyMachines()
+	worse.Rate, worse.Stalls = 130_000, 0.05
 	judge(t, []trial{
 		{name: "no fault", Fill: with(5 * s), seeds: 2, want: append(within(850*ms), wasted(150*ms))},
 		{name: "three hang", Fill: with(6*s, Fault{4 * s, Every(s, Pause(Builders(3), s))}), seeds: 1, want: within(900 * ms)},
 		{name: "twelve limp", Fill: with(6*s, Fault{4 * s, Slow(Builders(12), 5, ForGood)}), seeds: 1, want: within(900 * ms)},
+		{name: "the dispatcher dies on a worse network", Fill: fill(worse, 6*s, Fault{4 * s, Kill(Dispatcher, ForGood)}), seeds: 2, want: within(1200 * ms)},
 		// The hosts of virtual machines do this to them. A quarter to a third of a second of beam piles up each time.
 		{name: "a machine slows now and then", Fill: with(8*s, Fault{2 * s, Every(2*s, SlowAReadout(120, 0.35, 700*ms))}), seeds: 1, want: within(1200 * ms)},
 		{name: "a machine stalls now and then", Fill: with(8*s, Fault{2 * s, Every(2*s, SlowAReadout(120, 0.05, 300*ms))}), seeds: 1, want: within(1200 * ms)},
