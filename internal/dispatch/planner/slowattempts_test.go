@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -47,6 +49,32 @@ func TestAReadoutsLimitAllowsAsMuchInFlightAsItTakesToMeetIt(t *testing.T) {
 		pl.inFlight, pl.ladder.overloaded = wholeEvent.times(200_000*pl.flow.typical.Seconds()), true
 		if pl.HasRoom(0, false) != room {
 			t.Errorf("with waits of %v for the readout, there is room in flight: %v", waited, !room)
+		}
+	}
+}
+
+func TestASuccessorDoesNotMeasureTheSiteByItsFirstCancelledCopies(t *testing.T) {
+	pl := forReadouts(480)
+	pl.Inherit(s, wire.Kept{Assign: wire.Assign{Range: ids.Range{End: 700}}, Took: 330 * ms}, true)
+	slice := Kept(700)
+	pl.Give(s, &slice, false)
+	for now := s + 20*ms; now < s+320*ms; now += tickEvery {
+		pl.Measure(now, &Attempt{Slice: slice, Given: s}, wire.Result{Ending: wire.Dropped, Bytes: 1 << 20})
+		pl.capacity.tick(tickEvery, 0, 140, true, true, false)
+	}
+	if pl.capacity.measured {
+		t.Errorf("before any of its slices could end, it believes the limits %+v", pl.capacity.limits)
+	}
+}
+
+func TestAProbePassesThoughAHealthyWaitIsLong(t *testing.T) {
+	for waited, recovered := range map[time.Duration]bool{140 * ms: true, 300 * ms: false} {
+		pl := busyLargeSite()
+		pl.flow.calm, pl.ladder.declared.Start = 300*ms, parcel.SetBelow(1)
+		pl.setLast(parcel.SetBelow(8).Minus(parcel.SetBelow(7)))
+		pl.ladder.probe = probe{ends: s, stretch: pl.timing.Park, wholeWaits: waitSum{100 * waited, 100}}
+		if pl.judgeProbe(s); pl.ladder.last.Empty() != recovered {
+			t.Errorf("after a whole round with waits of %v, it has recovered: %v", waited, !recovered)
 		}
 	}
 }
