@@ -26,7 +26,7 @@ The first four went in together. The modelled cases are means over 8 to 12 seeds
 | The first four | None; 615 ms | None; 992 ms | None; 878 ms |
 | The fifth, switched off and on | | 2.7%; 1,001 ms, and none; 980 ms | |
 
-The first cure alone, on an earlier form of the model, cut shedding with no fault from 11% to 1.3%, but 10 fills of 24 still shed a little. The last two were found on 333 real machines with the first five in place.
+The first cure alone, on an earlier form of the model, cut shedding with no fault from 11% to 1.3%, but 10 fills of 24 still shed a little. The last two were found on 333 real machines with the first five in place. The model reproduces neither, so only tests of the planner's parts show their cures.
 
 ## Other faults near a limit
 
@@ -38,6 +38,33 @@ The first cure alone, on an earlier form of the model, cut shedding with no faul
 | On a full machine, whole events are tried only under a backlog of 0.75 s, and not 1 s | At 118% of the top rate, the worst residence was 1,663 ms. At 130%, 9.5% of 16 s was dead | 1,517 ms, and 7.4% |
 
 **130% of the top rate** does not fit the model's site. Its top level carries about 90% of that beam, so some dead time must come. At 118% there is none, in eight seeds of eight.
+
+## On real processes
+
+These fills had no spill, and ran two at a time on a virtual machine of 32 cores, in turn with `e605018`. *Ports* is the site of [the handover](the-handover.md). Cells give each fill's worst residence in milliseconds, and the seconds of beam that were partly built.
+
+| Fill | `e605018` | Now | Target |
+|---|---|---|---|
+| Ports at 45,000 events/s, dispatcher killed | 740, 577, 614 | **463**, 339, 364 | 450 |
+| The same, dispatcher hung | 1,118, 1,227, 1,062 | 387, 414, 368 | 650 |
+| Ports at 30,000, a readout pauses | 573, 587, 591; 4.2 to 6.0 s | 508, 463, 468; none | 800; none |
+| The same, 1% of packets lost | 748, 750, 1,308; 0.9 to 1.9 s | 508, 523, 524; none | 800; none |
+| The first 30 s of the scenario of [stragglers](bugs/stragglers-pass-a-second.md) | Not run | 570, 587, 566; none | 1,000 |
+
+One kill missed its target by 13 ms. That fill gave out 10,050 events again, where the others gave none and 2,074, and we have no trace of it. With 2,000 modelled builders, a killed dispatcher gives 154 ms and a hung one 304, at worst over four seeds.
+
+**Half of the cores away for a second.** The figures are seconds of beam that were partly built or dead, on *Cores*. They include the shortage's own second and its backlog. None had dead time.
+
+| Events/s | `ed613656`, before these changes | Now |
+|---|---|---|
+| 40,000 | 4.3, 3.1, 2.4, in turn with the new program. Earlier 1.8, 2.6, 1.3, 0.7, 1.1, 2.9 | 0, 2.0, 0.3 |
+| 55,000 | 2.3, 2.6, 2.2. Earlier 3.7, 2.4, 3.9, 2.8, 2.8, 3.0 | 2.3, 2.3, 1.6 |
+
+So six fills of six stayed under 3 s. The target asks for ten, and the old program's results swing widely, so this is not yet shown.
+
+**`bench/overload`** was not run in turn with `e605018`, but for `slow-readout`. At `ed613656` it had no dead time. Its worst residences were 891 and 870 ms for `half-farm`, 581 for `half-farm-hangs`, and 1,176 for `slow-ports`.
+
+`slow-readout` found a fault, on a machine that other work kept 80% busy. Three fills of three rose to levels 5 to 8, where `e605018` only fetched the readout last. On a crowded machine no readout was blamed for any wait, even one whose links showed it to be slow, so the farm got a false limit. A readout is now blamed there if it stands out on its links and has three quarters of the waiting. Six fills of six then kept level 0. The worst residences of the three full ones were 874, 718 and 1,083 ms, against 697, 789 and 807 for `e605018`, on a machine whose other load varied.
 
 ## What failed
 

@@ -151,7 +151,7 @@ func (m *machines) blame(waited float64) (all, slowest float64) {
 	if m.all[m.slowest].dedicated {
 		return waited, slowest
 	}
-	if m.all[m.slowest].crowded() { // only a measurement on its links counts
+	if on := &m.all[m.slowest]; on.crowded() && (!on.standsOut || slowest < waited*3/4) { // its links must confirm it
 		return 0, 0
 	}
 	slowest = max(slowest-ratio(waited-slowest, float64(len(m.all)-1)), 0)

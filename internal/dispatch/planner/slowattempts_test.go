@@ -78,3 +78,13 @@ func TestAProbePassesThoughAHealthyWaitIsLong(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowPortOnACrowdedMachineIsNotLaidOnTheFarm(t *testing.T) {
+	pl := forReadouts(48)
+	c, slow := &pl.capacity, &pl.capacity.machines.all[5]
+	c.recent, c.machines.slowest, c.machines.repeats = sums{slices: 6, staffed: 1, busy: 1, building: 1.2, took: 1.2, waited: 1.1}, 5, 1
+	slow.processor, slow.waited, slow.standsOut = 0.85, 1.1, true
+	if r := c.bottleneck(); r != (resource{model.ReadoutResource, 5}) {
+		t.Errorf("the bottleneck is %v", r)
+	}
+}
