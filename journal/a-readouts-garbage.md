@@ -53,3 +53,16 @@ What remains follows the number of pieces, so it falls only with larger slices.
 ## The generator
 
 A fragment costs the generator 118 ns on the whole site, 75 on a tenth, and 40 in its benchmark. All 480 write at the same moment, at about 67 GB/s by arithmetic, so we think that they wait for memory. Commit `9cfda266` spreads the writing over the time before each mark, and still marks on time. It is in the history but not in the code. On a tenth of the site, which cannot saturate the memory, the generators took 0.40 and 0.37 of the farm's time with it, and 0.37 twice without.
+
+## The whole site, before and after
+
+Each cell is one fill on 32 idle cores, and all four passed. The newer program has all the changes above, **and the generator that writes ahead**, which does nothing on `reference.yaml`.
+
+| Fill | Program | Readouts; farm; generator, in CPU-s/GB | Median and worst residence, ms |
+|---|---|---|---|
+| 480 readouts with no faults, at 55,000 events/s | `cc2ad3b6` | 1.04; 1.13; 0.47 | 270, 583 |
+| | Newer | 0.82; 1.01; 0.38 | 225, 434 |
+| `reference.yaml` at 100,000 | `cc2ad3b6` | 0.197; 0.84; 0.136 | 56, 253 |
+| | Newer | 0.194; 0.81; 0.132 | 54, 253 |
+
+So `reference.yaml` is no dearer. The first row was the machine's first fill, which costs more: the farm did not change, and differs by a tenth. Beyond that tenth, the readouts gain about 12% and the generator 9%. The generators also waited a third as long for a core. So writing ahead is worth a proper comparison, and has yet to run under faults.
