@@ -132,7 +132,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [one-checker.md](one-checker.md): The rules that moved from the Python checkers into the Go checker.
 - [retiring-the-fault-scripts.md](retiring-the-fault-scripts.md): Which Go test guards each bug whose script was deleted.
 - [review-of-tests-after-the-redesign.md](review-of-tests-after-the-redesign.md): A second model's verdicts on the changed tests, and the scripts that no longer apply.
-- Checks of single parts, by testers who did not write them: [the handover](checks/handover.md), [stops and clocks](checks/stops-and-clocks.md), [flags and alarms](checks/flags-and-alarms.md), [guards on nodes](checks/guards-on-nodes.md), [moves and releases](checks/moves-and-releases.md), [readers and recovery](checks/readers-and-recovery.md), [freeing](checks/freeing.md), [holds and revocations](checks/holds-and-revocations.md), [releases and old copies](checks/releases-and-old-copies.md), [samples and blame](checks/samples-and-blame.md), [summaries](checks/summaries.md), [changed tests](checks/changed-tests.md), and the [first](checks/the-record.md) and [second](checks/the-second-record.md) records against the promises.
+- Checks of single parts, by testers who did not write them: [the handover](checks/handover.md), [stops and clocks](checks/stops-and-clocks.md), [flags and alarms](checks/flags-and-alarms.md), [guards on nodes](checks/guards-on-nodes.md), [moves and releases](checks/moves-and-releases.md), [readers and recovery](checks/readers-and-recovery.md), [freeing](checks/freeing.md), [holds and revocations](checks/holds-and-revocations.md), [releases and old copies](checks/releases-and-old-copies.md), [samples and blame](checks/samples-and-blame.md), [summaries](checks/summaries.md), [changed tests](checks/changed-tests.md), [late changes and lost outcomes](checks/losses.md), [block flags and the wait for feeders](checks/block-flags-and-feeders.md), [histograms](checks/histograms.md), [the alarm on contents](checks/contents-alarm.md), and the [first](checks/the-record.md), [second](checks/the-second-record.md) and [third](checks/the-third-record.md) records against the promises.
 - [keeping-summaries.md](keeping-summaries.md): Streams that keep tables or boards, in the record that the event already had.
 - [checking-summaries.md](checking-summaries.md): How the checker, the audit and the simulation know the right summary, and how its cost is measured.
 - [contents-alarm.md](contents-alarm.md): Telling a board whose data has changed from the luminosity, busy bursts and chance.

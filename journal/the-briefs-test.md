@@ -73,7 +73,7 @@ So even a readout that cost nothing would hardly carry a hot board through such 
 
 The question was whether a successor still sheds, and which rate passes. These machines follow the first rule, with 250 of four cores.
 
-The program was the planner of that day, in which a successor measures nothing until its slices have had time to end. Every fault hit a node, and no audit found a violation. These machines moved 30 to 325 MB/s in the probe, so they were the slowest of the three sets.
+The program was the planner of `7f7aff0d`, in which a successor measures nothing until its slices have had time to end. Every fault hit a node, and no audit found a violation. These machines moved 30 to 325 MB/s in the probe, so they were the slowest of the three sets.
 
 | Events/s | Result | Dead time | Partly built | Median and worst residence, ms |
 |---|---|---|---|---|

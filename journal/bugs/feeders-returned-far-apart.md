@@ -2,7 +2,7 @@
 
 A stop had given up on all feeders. One returned, and the other two 50 s later. All 1,614 events that they sent again ended incomplete, and so did the fill's tail.
 
-**Found by** [the tester of the wait for feeders](../checks/t-flags.md#waiting-for-feeders).
+**Found by** [the tester of the wait for feeders](../checks/block-flags-and-feeders.md#waiting-for-feeders).
 
 The dispatcher waited 30 s after the first feeder's return, and then built without the others. The ledger still held those verdicts back, but in vain: the events had been released, so the first feeder had dropped its part.
 
