@@ -36,6 +36,12 @@ fragment repeats, and the high bits of each field. By the generator's distributi
 
 Only buffer segments are packed, so archives and their readers are as they were. Each fragment keeps its CRC, and stage two verifies it after unpacking.
 
+## When the buffer fills
+
+A held stage two makes no queue at the stores, so the buffer stayed unpacked just when its room mattered. Builders now pack from a tenth full too. Packing always would cost every calm site 0.05 CPU-s/GB. Starting at a tenth gives up little: by arithmetic a buffer holds 1.39 times the events, where always packing would give 1.43. The marks for prescales still count the protected streams unpacked, so their reserve lasts longer than it is said to.
+
+This does not help [the production fill](production-fill.md), whose builders already pack because their writes queue. Packing its results would save 5% of the bytes that it writes, and packing its archives 7% more, but that changes what every reader of an archive must know. Neither was built.
+
 ## Not known
 
 No pair of fills, with and without it, has shown that packing raises the top rate.

@@ -20,7 +20,7 @@ import (
 // allowance of the same size, so that they are never stuck behind the others.
 const MaxQueuedBytes = 256 << 20
 
-// packFromBytes is the amount of unconfirmed events which shows that the stores are working hard. Only then is packing
+// packFromBytes is the amount of unconfirmed events which shows that the stores are working hard. Packing is then
 // worth its processor time (journal/packing-parked-events.md).
 const packFromBytes = 2 << 20
 
@@ -93,7 +93,7 @@ func (c *Client) NewWriter(sealAfter time.Duration) *Writer {
 func (w *Writer) Write(p *parcel.Parcel) <-chan error {
 	w.mu.Lock()
 	now := w.client.config.Clock.Now().Sub(w.start)
-	if w.queuedBytes[true] >= packFromBytes {
+	if w.queuedBytes[true] >= packFromBytes || len(p.Events) > 0 && w.machine.Fill() >= placement.PackFromFill {
 		w.packUntil = now + packFor
 	}
 	pack := now < w.packUntil

@@ -8,7 +8,6 @@ import (
 	"valmont.example/kestrel/internal/farm/builder"
 	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -164,7 +163,7 @@ func (w *work) write() {
 		}
 	}
 	w.checker.built(p, w.Job.Term)
-	w.checker.written(segment.AppendParcel(nil, p), &p.Sheet)
+	w.checker.written(p)
 	durable := w.writer.Write(p)
 	w.when(func() bool { return len(durable) > 0 }, func() { w.next(<-durable) })
 }

@@ -190,10 +190,12 @@ func (c *checker) built(p *parcel.Parcel, session uint64) {
 	}
 }
 
-// written is called with a parcel's records as they leave a builder.
-func (c *checker) written(records []byte, sheet *parcel.Sheet) {
-	if c.parcels[string(records)] == nil {
-		c.parcels[string(records)] = &parcelHistory{sheet: sheet}
+// written is called with a parcel as it leaves a builder, whose writer may pack it or not.
+func (c *checker) written(p *parcel.Parcel) {
+	for _, records := range [][]byte{segment.AppendParcel(nil, p), segment.AppendPackedParcel(nil, p)} {
+		if c.parcels[string(records)] == nil {
+			c.parcels[string(records)] = &parcelHistory{sheet: &p.Sheet}
+		}
 	}
 }
 

@@ -36,7 +36,7 @@ type Needs struct {
 	KeptBytes *float64
 	// Stage1 and Stage2 are the median times to judge one event.
 	Stage1, Stage2 time.Duration
-	// PackingSaves is the share of a fragment's bytes that a readout leaves out by packing it.
+	// PackingSaves is the share of a fragment's bytes that a readout or a builder leaves out by packing it.
 	PackingSaves float64
 	// Lag is how far stage two may be behind after a fill that lasts for Fill.
 	Lag, Fill time.Duration
@@ -129,7 +129,7 @@ type Plan struct {
 	DiskBytes float64 `json:"disk_bytes"`
 	// PrescalesAt is the fill of the buffer above which prescales rise.
 	PrescalesAt float64 `json:"prescales_at"`
-	// BufferBytesPerS is how fast all buffers together fill while stage two is held.
+	// BufferBytesPerS is how fast all buffers together fill while stage two is held, until builders begin to pack.
 	BufferBytesPerS float64 `json:"buffer_bytes_per_s"`
 	SegmentsPerS    float64 `json:"segments_per_s"`
 	WaitingSegments float64 `json:"waiting_segments"` // at the full lag

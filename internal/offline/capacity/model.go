@@ -274,6 +274,11 @@ func (m sizing) addFarmLoss(p *Plan) {
 	p.FarmMayLose = max(p.FarmSpare, spare(max(cores/float64(m.Farm.Cores), link)))
 }
 
+// onDisk is the room that a backlog takes in a buffer. Its first part is not packed.
+func (m sizing) onDisk(backlogBytes, bufferBytes float64) float64 {
+	return backlogBytes - m.PackingSaves*max(backlogBytes-placement.PackFromFill*bufferBytes, 0)
+}
+
 // addBacklog sizes the buffer so that the lag, and the segments on their way in and out, shed nothing.
 func (m sizing) addBacklog(p *Plan) {
 	sealAfter := timing.SealAfter(p.Farm.Nodes)
@@ -282,16 +287,24 @@ func (m sizing) addBacklog(p *Plan) {
 	p.SegmentsPerS = max(float64(p.Farm.Nodes)/sealS, m.parkedBytes/float64(placement.SegmentBytes(sealAfter)))
 	p.WaitingSegments = p.SegmentsPerS * lagS
 	reserveBytes := p.BufferBytesPerS * (1 - m.Scenario.Menu.LowPriority) * m.Scenario.WithDefaults().ProtectedReserve.Seconds()
-	p.BufferBytes = planner.BufferToHold(p.BufferBytesPerS*(lagS+3*sealS), reserveBytes) / float64(p.Store.Nodes)
+	backlogBytes := p.BufferBytesPerS * (lagS + 3*sealS)
+	all := planner.BufferToHold(backlogBytes, reserveBytes)
+	for range 3 { // what is packed depends a little on the buffer's size, so this closes in on the least size from above
+		all = planner.BufferToHold(m.onDisk(backlogBytes, all), reserveBytes)
+	}
+	p.BufferBytes = all / float64(p.Store.Nodes)
 	if m.Given {
 		p.BufferBytes = float64(m.Scenario.BufferBytes)
 	}
 	if m.parkedBytes == 0 {
 		return
 	}
-	p.FullAfterS = p.BufferBytes * float64(p.Store.Nodes) / p.BufferBytesPerS
+	secondsTo := func(fill float64) float64 {
+		unpacked := placement.PackFromFill + (fill-placement.PackFromFill)/(1-m.PackingSaves)
+		return unpacked * p.BufferBytes * float64(p.Store.Nodes) / p.BufferBytesPerS
+	}
 	p.PrescalesAt = planner.PrescalesBeginAt(p.BufferBytes*float64(p.Store.Nodes), reserveBytes)
-	p.ShedAfterS = p.PrescalesAt * p.FullAfterS
+	p.ShedAfterS, p.FullAfterS = secondsTo(p.PrescalesAt), secondsTo(1)
 	judging := m.rate * m.stage2S / float64(p.Farm.Nodes*m.Farm.Cores)
 	reading := m.parkedBytes / float64(p.Farm.Nodes) / (m.Farm.LinkGbitS * bytesPerGbit)
 	serving := max(p.Store.CPUShare/2, p.Store.LinkShare/2, p.Store.DiskShare/3) // the reads, without the beam's two writes

@@ -68,7 +68,7 @@ func (m sizing) addRepair(p *Plan) {
 	l.inRack, l.bytesPerS = math.Ceil(l.stores/l.racks), model.RepairShare*min(disk, 2*m.Store.LinkGbitS*bytesPerGbit/float64(m.DisksPerMachine))
 
 	r := Repair{ArchiveCopies: min(keeping.ArchiveCopies, int(l.racks))}
-	parked := min(p.BufferBytesPerS*m.Lag.Seconds()/l.stores, p.BufferBytes)
+	parked := min(m.onDisk(p.BufferBytesPerS*m.Lag.Seconds()/l.stores, p.BufferBytes), p.BufferBytes)
 	saved := float64(r.ArchiveCopies) * m.keptBytes * m.Fill.Seconds() / l.stores
 	r.StoreS, r.RackS = l.repairS(parked + saved)
 	r.ScrubShare = (parked + saved) / keeping.ScrubPeriod.Seconds() / disk

@@ -10,6 +10,7 @@ func tenRacks(t *testing.T, change func(*Needs)) Plan {
 	n := DefaultNeeds()
 	n.Scenario.Rate, n.Lag, n.Fill, n.Given = 30e6, 72*time.Hour, 72*time.Hour, true
 	n.Scenario.Cluster.Store, n.Scenario.Cluster.Racks, n.Scenario.BufferBytes, n.Store.DiskMBS = 200, 10, 350e12, 3000
+	n.PackingSaves = 0 // as for a detector of which nothing is known
 	change(&n)
 	p, err := Make(n)
 	if err != nil {
@@ -36,6 +37,17 @@ func TestDaysOfBacklogOnTenRacksNeedAtMost2Point7BytesOfDiskForEach(t *testing.T
 	parked := p.BufferBytesPerS / 2 * p.ShedAfterS
 	if each := p.DiskBytes * float64(p.Store.Nodes) / parked; each > 2.7 || p.ShedAfterS < 72*3600 {
 		t.Errorf("a parked byte needs %.2f bytes of disk, and prescales begin after %v", each, span(p.ShedAfterS))
+	}
+}
+
+// A tenth of each buffer, or 35 TB, is not packed. The other 276 TB of a store's backlog take 70% of that.
+func TestPackingLetsABufferLastLongerAndBeRepairedSooner(t *testing.T) {
+	plain, packed := tenRacks(t, func(*Needs) {}), tenRacks(t, func(n *Needs) { n.PackingSaves = 0.3 })
+	near(t, "the time until it is full", packed.FullAfterS, plain.FullAfterS*(0.1+0.9/0.7), 0.001)
+	near(t, "a store's repair", packed.Repair.StoreS, (35e12+0.7*276e12)/67.5e9, 0.01)
+	chosen := tenRacks(t, func(n *Needs) { n.PackingSaves, n.Given = 0.3, false })
+	if lag := (72 * time.Hour).Seconds(); chosen.ShedAfterS < lag || chosen.ShedAfterS > 1.01*lag {
+		t.Errorf("the buffer that is chosen for 72 hours begins prescales after %v", span(chosen.ShedAfterS))
 	}
 }
 

@@ -80,7 +80,7 @@ func (p Plan) describeSite(line lineWriter) {
 	line("outage", "with no farm or no stores, spill after %v and dead time after %v", span(p.SpillAfterS), span(p.OutageS))
 	line("farm loss", "%.0f%% of the farm can go with nothing shed, and %.0f%% with no protected event lost", math.Floor(100*p.FarmSpare), math.Floor(100*p.FarmMayLose))
 	if p.BufferBytesPerS > 0 {
-		line("buffer", "%s on each store; together they fill by %s a second, and prescales begin at %.0f%%", size(p.BufferBytes), size(p.BufferBytesPerS), 100*p.PrescalesAt)
+		line("buffer", "%s on each store; together they fill by %s a second before packing, and prescales begin at %.0f%%", size(p.BufferBytes), size(p.BufferBytesPerS), 100*p.PrescalesAt)
 		line("kept", "%s a second of saved events and summaries", size(p.KeptBytesPerS))
 		line("disk", "%s on each store, for its buffer, room for repair and what is kept of one fill; the scrub takes %.1f%% of its speed", size(p.DiskBytes), 100*p.Repair.ScrubShare)
 		line("backlog", "with no stage two, prescales after %v; with no prescales, full after %v", span(p.ShedAfterS), span(p.FullAfterS))

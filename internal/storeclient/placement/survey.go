@@ -138,6 +138,9 @@ func (m *Machine) sampleRoom() (all, free float64) {
 	return allByRack.Usable(), freeByRack.Usable()
 }
 
+// PackFromFill is the fill from which builders pack the events that they park, since a backlog is building up.
+const PackFromFill = 0.1
+
 // Fill estimates how full the site's buffer is, from 0 to 1. It is 1 once a parcel has searched in vain for room.
 func (m *Machine) Fill() float64 {
 	switch all, free := m.sampleRoom(); {
