@@ -60,9 +60,13 @@ func (ix *Index) AskAgain(again ids.Set) {
 	if ix.askedAgain = again; !ix.Furthest().Head.Ended {
 		return
 	}
+	was, holes := ix.Marks, ix.holes
 	ix.Reopen()
 	for _, set := range []*ids.Set{&ix.Released, &ix.GivenUp, &ix.gone} {
 		*set = set.Minus(again)
 	}
-	ix.Rewind()
+	// A restart may have rewound the head already. The feed goes on from there, so later releases must not move it ahead.
+	if ix.Rewind(); !was.Head.Ended && was.Head.BeamNs < ix.Head.BeamNs {
+		ix.Marks, ix.holes = was, holes
+	}
 }

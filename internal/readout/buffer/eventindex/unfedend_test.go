@@ -50,3 +50,18 @@ func TestEventsThatAreAskedForAgainAreReleasedOnlyOnceTheyAreMarkedAgain(t *test
 		t.Errorf("afterwards only %v are", ix.Released)
 	}
 }
+
+func TestAskingAgainNeverMovesTheHeadOfARestartedReadoutAhead(t *testing.T) {
+	var ix Index
+	ix.Block = time.Second
+	for block := range int64(3) {
+		ix.Mark(block*int64(time.Second), uint64(10*block))
+	}
+	ix.End()
+	ix.Released = ids.Of(ids.Range{End: 10})
+	ix.Rewind()
+	ix.Release(ids.Of(ids.Range{End: 20}), 0)
+	if ix.AskAgain(nil); ix.Head.NextID != 10 || ix.Check(2*int64(time.Second), 20) != nil || ix.Furthest().Head.Ended {
+		t.Errorf("the head is %+v, and the furthest mark %+v", ix.Head, ix.Furthest().Head)
+	}
+}
