@@ -156,3 +156,15 @@ func TestHeldVerdictsCountOnceTheWaitForFeedersEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestABlockOfDeadTimeStaysOpenUntilItIsKnownWhetherFeedersMayFillIt(t *testing.T) {
+	r := newRig(t, 2)
+	r.fills.Get(1).External = true
+	r.fills.Save(r.fills.Get(1))
+	r.cut(1, false)
+	r.park(graded(parcel.ProvisionalDead, span(0, 100)), 1, 3)
+	r.pass(10 * time.Second)
+	if r.judgedFrom(); r.blocks(1)[0].State != model.Open {
+		t.Errorf("before the fill's end, the block is %+v", r.blocks(1)[0])
+	}
+}

@@ -5,6 +5,7 @@ package custody
 // lacks boards could not yield to the whole result, so it is held back in two steps:
 //
 //  1. While no readout has a feeder, such a verdict stays an offer, since only the fill's end shows which IDs are asked for.
+//     So does dead time, whose block would otherwise close as one that awaits no results.
 //  2. From then on, those on the IDs that are asked for are deferred (deferred.go), so the run ends and its blocks close.
 //
 // They count once the readouts have done with the fill, or an operator says that the feeders will not return.
@@ -29,7 +30,7 @@ func (cl *Claims) mayEndUnfed(f *timeline.Fill) bool {
 // awaitsEndOfFill reports whether an offer has a verdict that must wait in step 1. unfed is the fills that may end unfed.
 func awaitsEndOfFill(o *tracker.Offer, unfed []*timeline.Fill) bool {
 	return slices.ContainsFunc(unfed, func(f *timeline.Fill) bool {
-		return slices.ContainsFunc(o.Parts, func(p model.Part) bool { return p.Fill == f.Number && lacksBoards(p) && !f.GivenUp.Has(p.Block) })
+		return slices.ContainsFunc(o.Parts, func(p model.Part) bool { return p.Fill == f.Number && p.Provisional() && !f.GivenUp.Has(p.Block) })
 	})
 }
 
