@@ -23,6 +23,25 @@ type feeding struct {
 	fedToNs int64
 }
 
+// gaveUp reports whether a readout has ended the fill without its feeders. One whose journal has the stop is not unfed, but
+// its marks show no more that the boards are on.
+func (f *follower) gaveUp() bool { return f.unfed || len(f.lacked) > 0 }
+
+// askFrom is the block from which the readouts are asked for their boundaries. A readout that is asked from the stop's
+// takes the others to be fed, and waits for its own feeders without a limit. So that is avoided if they have given up.
+func (t *tracker) askFrom() uint64 {
+	from := t.vote.Wanted()
+	if !t.ordered.Stop || t.late != nil || t.feeding.fedToNs > 0 || from == 0 {
+		return from
+	}
+	for i := range t.readouts {
+		if t.readouts[i].gaveUp() {
+			return from - 1
+		}
+	}
+	return from
+}
+
 // awaits reports whether a readout must not end the fill for lack of its feeders.
 func (t *tracker) awaits(f *follower) bool {
 	return t.awaitsFirstMark(f) || t.fedPast(f) || t.feeding.unheard && f.heard && !f.Mute && !f.unfed
@@ -48,7 +67,7 @@ func (l *lead) noteFed(now time.Time, t *tracker) {
 			continue
 		}
 		known.unheard = known.unheard || !f.heard || l.silent(now, i)
-		if f.unfed || f.BeamNs == 0 {
+		if f.gaveUp() || f.BeamNs == 0 {
 			continue
 		}
 		// After a power cut the readouts' saved marks differ, so short of the stop only a new fragment shows a feeder.

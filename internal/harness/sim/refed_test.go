@@ -93,6 +93,25 @@ func TestFeedersAreAskedAgainByReadoutsThatHadReachedTheStop(t *testing.T) {
 	}
 }
 
+// The last readout has not saved the stop, and gives up on its feeder up to a second after the others.
+func TestFeedersAreAskedAgainIfOnlySomeReadoutsHadReachedTheStop(t *testing.T) {
+	for seed := range uint64(12) {
+		wantAllWhole(t, playRefed(t, seed, 9*time.Second, func(w *world) {
+			stopOf := func() model.Fill { return w.readouts[0].running.readout.state.Load().Fills[0].Fill }
+			once(w, func() bool { return stopOf().StopBlock != 0 }, func() {
+				fill, last := stopOf(), w.readouts[2]
+				toStop := fill.Start.Add(time.Duration(fill.StopBlock) * fill.Block).Sub(epoch.Add(w.now))
+				w.after(max(toStop-400*time.Millisecond, 0), func() { stallFarm(w, 2*time.Second) })
+				w.after(max(toStop-100*time.Millisecond, 0), func() { w.cardsOf(last)[0].unplug(time.Minute) })
+				w.after(toStop+300*time.Millisecond, func() {
+					restartUnfed(w, w.readouts[:2])
+					last.crash(time.Duration(1+seed)*100*time.Millisecond, false)
+				})
+			})
+		}))
+	}
+}
+
 func TestEventsThatOnlySomeReadoutsHadSpilledAreBuiltWholeOnceTheFeedersReturn(t *testing.T) {
 	for seed := range uint64(12) {
 		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
