@@ -100,6 +100,12 @@ func (b Buffers) Rewind(fill ids.Fill, again ids.Set) {
 	}
 }
 
+// Rewinding is part of follower.Buffers.
+func (b Buffers) Rewinding(fill ids.Fill) bool {
+	h := b(fill)
+	return h != nil && h.Rewinding()
+}
+
 // Lacking is part of follower.Buffers.
 func (b Buffers) Lacking(fill ids.Fill) ids.Set {
 	if h := b(fill); h != nil {

@@ -609,6 +609,8 @@ func (m *machine) Reopen(fill ids.Fill) { m.fills[fill].Ended = false }
 
 func (m *machine) Rewind(fill ids.Fill, _ ids.Set) { m.Reopen(fill) }
 
+func (m *machine) Rewinding(ids.Fill) bool { return false }
+
 func (m *machine) Lacking(ids.Fill) ids.Set { return nil }
 
 func (m *machine) KeepTold(fill ids.Fill, told eventindex.Told) {

@@ -132,6 +132,9 @@ func (*port) Reopen(ids.Fill) {}
 // Rewind is part of follower.Buffers.
 func (*port) Rewind(ids.Fill, ids.Set) {}
 
+// Rewinding is part of follower.Buffers.
+func (*port) Rewinding(ids.Fill) bool { return false }
+
 // Lacking is part of follower.Buffers.
 func (*port) Lacking(ids.Fill) ids.Set { return nil }
 

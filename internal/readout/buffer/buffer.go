@@ -339,7 +339,7 @@ func (buf *Buffer) Rewind(again ids.Set) {
 	defer buf.mu.Unlock()
 	if !buf.closed {
 		buf.index.AskAgain(again)
-		buf.witness.retract(again)
+		buf.witness.retract(buf.config.Clock.Now(), again)
 		buf.wakeJournal.Ask()
 	}
 }

@@ -47,7 +47,7 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 		if buf.recalledTold != nil || buf.config.SiteVersion() >= siteversion.Third { // a new process may not know the version yet
 			c.told = new(buf.told)
 		}
-		spent := buf.files.spent()
+		spent, retractions := buf.files.spent(), buf.witness.retractions
 		buf.witness.began = began
 		buf.mu.Unlock()
 
@@ -56,11 +56,11 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 			slog.Error("cannot save the readout's journal: a restart would forget recent marks and releases", "run", buf.config.Fill, "error", err)
 		}
 		buf.journalErr = err
-		if err == nil {
-			buf.mu.Lock()
+		buf.mu.Lock()
+		if buf.witness.written = retractions; err == nil && retractions == buf.witness.retractions {
 			buf.witness.released = c.released
-			buf.mu.Unlock()
 		}
+		buf.mu.Unlock()
 		// Spent files are deleted even if the save failed, since a full disk gets room only this way. After a restart
 		// their released events may read as Lost, but such a verdict loses to the real result.
 		buf.deleteSpill(spent)

@@ -19,6 +19,8 @@ const (
 	// witnessPatience is how long a disk that hangs or fails may hold back what feeders are told, since they keep their
 	// events meanwhile. It is long enough for every other readout to have recorded the result, and one witness is enough.
 	witnessPatience = journalPeriod + 250*time.Millisecond
+	// rewindPatience is how long a journal that hangs may keep a fill from going on after Rewind.
+	rewindPatience = 5 * time.Second
 	// releasesMergedWithin bounds the releases that wait for a sick disk, by counting those that are so close as one.
 	releasesMergedWithin = 25 * time.Millisecond
 	// shortestJournalPeriod bounds how often SaveSoon has the journal written.
@@ -31,6 +33,10 @@ type witness struct {
 	began    time.Time // when the last write began
 	recent   []recentRelease
 	told     uint64 // the last answer of ReleasedBelow, or what the next may be at the least
+
+	// retractions counts the calls of retract, and written those that came before the last write that has returned.
+	retractions, written int
+	retractedAt          time.Time
 }
 
 // recentRelease says that the IDs below one had been released at some time.
@@ -57,10 +63,19 @@ func (buf *Buffer) noteRelease() {
 }
 
 // retract forgets the release of some IDs, so that feeders are told of it only once it has been saved anew.
-func (w *witness) retract(s ids.Set) {
+func (w *witness) retract(now time.Time, s ids.Set) {
 	if len(s) > 0 {
+		w.retractions, w.retractedAt = w.retractions+1, now
 		w.released, w.recent, w.told = w.released.Minus(s), nil, min(w.told, s[0].First)
 	}
+}
+
+// Rewinding reports whether the journal has yet to forget the releases that Rewind has taken back.
+func (buf *Buffer) Rewinding() bool {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	w := &buf.witness
+	return w.written < w.retractions && buf.config.Clock.Now().Sub(w.retractedAt) < rewindPatience
 }
 
 // endPatience lets feeders be told of the releases that have waited long enough for the journal.

@@ -43,6 +43,8 @@ type Buffers interface {
 	// Rewind is Reopen for a fill that has ended without its feeders. They are asked for every event that the buffer lacks
 	// and that is not released. The IDs in again no longer count as released.
 	Rewind(fill ids.Fill, again ids.Set)
+	// Rewinding reports whether a restart could still find the releases that Rewind has taken back.
+	Rewinding(fill ids.Fill) bool
 	// Lacking is the IDs, marked or not, of which the buffer has neither a fragment nor a release.
 	Lacking(fill ids.Fill) ids.Set
 }

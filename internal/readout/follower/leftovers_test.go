@@ -20,6 +20,7 @@ func (unreleased) RecalledBoundaries(ids.Fill) []uint64   { return nil }
 func (unreleased) Reopen(ids.Fill)                        {}
 func (unreleased) Lacking(ids.Fill) ids.Set               { return nil }
 func (unreleased) Rewind(ids.Fill, ids.Set)               {}
+func (unreleased) Rewinding(ids.Fill) bool                { return false }
 func (unreleased) KeepTold(ids.Fill, eventindex.Told)     {}
 func (unreleased) RecalledTold(ids.Fill) *eventindex.Told { return nil }
 func (unreleased) HoldSpill(ids.Fill)                     {}

@@ -73,6 +73,7 @@ func (f *Follower) holdForFeeders(number ids.Fill) bool {
 	case !open || late == nil:
 	case f.reopened.fill != number && !fedToStop:
 		f.reopenForFeeders(fill, late)
+	case f.Buffers.Rewinding(number): // a new process that found Refed would trust the old releases
 	case own.Ended: // the feeders have come, and have reached the stop
 		f.edit(number, func(fill *Fill) { fill.Unfed, fill.Refed = false, true })
 		return false

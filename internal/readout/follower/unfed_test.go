@@ -12,14 +12,15 @@ import (
 // lostHalf is a restarted readout's buffer, which lacks the second half of a fill's hundred events.
 type lostHalf struct {
 	unreleased
-	ended    bool
-	released ids.Set
+	ended, rewinding bool
+	released         ids.Set
 }
 
 var secondHalf = ids.Of(ids.Range{First: 50, End: 100})
 
 func (*lostHalf) Lacking(ids.Fill) ids.Set               { return secondHalf }
 func (b *lostHalf) Free(_ ids.Fill, released, _ ids.Set) { b.released.AddSet(released) }
+func (b *lostHalf) Rewinding(ids.Fill) bool              { return b.rewinding }
 func (b *lostHalf) Rewind(_ ids.Fill, again ids.Set) {
 	b.ended, b.released = false, b.released.Minus(again)
 }
@@ -71,5 +72,17 @@ func TestAReadoutTellsOfNoReleaseThatItHasYetToTakeBack(t *testing.T) {
 	call := wire.Call{Epoch: orders.Epoch(), Fills: []wire.FillCall{{FillID: wire.FillIDOf(orders.Fill), Count: 1}}}
 	if told := restarted.Answer(orders.Fill.Start, &call).Fills[0].Released; told.Overlaps(secondHalf[0]) {
 		t.Errorf("it tells the dispatcher that %v are released", told)
+	}
+}
+
+func TestAFillCountsAsFedAgainOnlyOnceTheJournalHasForgottenItsDeadTime(t *testing.T) {
+	f, b, orders := endedUnfed()
+	f.Obey(orders)
+	b.ended = true // the feeders have brought it to the stop again
+	for _, b.rewinding = range []bool{true, false} {
+		f.Step(orders.Fill.Start)
+		if state, _ := f.State(); (len(state.Fills) == 0 || state.Fills[0].Refed) == b.rewinding {
+			t.Errorf("while the journal has the old releases: %v, the state has %+v", b.rewinding, state.Fills)
+		}
 	}
 }
