@@ -3,6 +3,7 @@ package frontend
 import (
 	"context"
 	"encoding/json"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -107,16 +108,41 @@ func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
 		if nowNs < lengthNs {
 			dueNs = max(r.lastRoundNs(nowNs), markNs)
 		}
-		if markNs, err = g.round(r, markNs, dueNs, nowNs); err != nil || markNs >= lengthNs {
+		if markNs < dueNs {
+			markNs, err = g.round(r, markNs, dueNs, nowNs)
+		}
+		if err != nil || markNs >= lengthNs {
 			break
 		}
-		var pause time.Duration
-		if markNs >= dueNs {
-			pause = time.Duration(min(r.nextRoundNs(markNs), lengthNs) - r.Now())
+		switch nextNs := min(r.nextRoundNs(markNs), lengthNs); {
+		case markNs < dueNs:
+			err = g.sleep(0)
+		case r.inStep() && markNs >= r.missedNs:
+			markNs, err = g.roundAhead(ctx, r, markNs, nextNs)
+		default:
+			err = g.sleep(time.Duration(nextNs - r.Now()))
 		}
-		err = g.sleep(pause)
 	}
 	return err
+}
+
+// roundAhead writes the next round at this generator's own moment before it is due, and marks it when it is. Hundreds of
+// generators that all wrote at the mark would spend much of their time waiting for memory, and stop the site meanwhile.
+// It returns how far it has marked, which is no further if the process was held up past the round's end.
+func (g *generator) roundAhead(ctx context.Context, r *run, fromNs, toNs int64) (markNs int64, err error) {
+	const golden, spread = 0.6180339887, 0.8 // which spread any number of generators evenly, and leave time to finish
+	_, phase := math.Modf(golden * float64(g.FirstBoard/g.Boards))
+	if err := g.sleep(time.Duration(fromNs + int64(spread*phase*float64(toNs-fromNs)) - r.Now())); err != nil {
+		return fromNs, err
+	}
+	if ctx.Err() != nil || r.Now() >= toNs || toNs > r.LengthNs() {
+		return fromNs, nil
+	}
+	g.write(r, ids.Range{First: r.schedule.IDAt(fromNs), End: r.schedule.IDAt(toNs)})
+	if err := g.sleep(time.Duration(toNs - r.Now())); err != nil {
+		return fromNs, err
+	}
+	return toNs, r.Mark(toNs, r.schedule.IDAt(toNs))
 }
 
 // round moves the mark towards dueNs, and returns how far. After being held up it catches up
