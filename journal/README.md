@@ -358,6 +358,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [excuses-in-the-overload-tests.md](bugs/excuses-in-the-overload-tests.md): What three excuses in the overload tests hid.
 - [feeder-stays-at-a-refused-spare.md](bugs/feeder-stays-at-a-refused-spare.md): A feeder stayed at a spare that stood by.
 - [feeders-that-return-after-the-stop.md](bugs/feeders-that-return-after-the-stop.md): Feeders that came back over 30 s after a stop lost their events.
+- [four-races-of-returning-feeders.md](bugs/four-races-of-returning-feeders.md): Events that feeders sent again after a stop could stay dead or incomplete.
 - [fill-deletes-a-users-folder.md](bugs/fill-deletes-a-users-folder.md): `fill --dir` deleted a user's folder named `rollback`.
 - [flags-that-were-misread.md](bugs/flags-that-were-misread.md): `--run 000010` was run 8, and a repeated flag lost its first value.
 - [followers-give-up-on-the-stores.md](bugs/followers-give-up-on-the-stores.md): Followers gave up when both stores of a block were away.
