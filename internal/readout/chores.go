@@ -78,7 +78,7 @@ func (c *chores) run(ctx context.Context) {
 }
 
 // doChores advances the time of the follower and of the feed. During a fill it also starts the periodic work of other
-// goroutines, such as the journal and the heartbeat, if that would be due before the next mark.
+// goroutines, such as the spill's check and the heartbeat, if that would be due before the next mark.
 func (r *readout) doChores(elapsed time.Duration) (next time.Duration) {
 	r.intake.heed(r.duty.step())
 	r.intake.boards.Tick(elapsed)

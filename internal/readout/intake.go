@@ -183,7 +183,7 @@ func (in *intake) open(t *taking) (err error) {
 	t.buffer, err = buffer.Open(buffer.Config{
 		Disk: disk.Uncached{Folder: disk.Folder(in.fillDir(t.Number))}, Fill: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
 		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Spare: spillRoom(in.Env, disk.Folder(in.Dir).Space), Metrics: in.Metrics,
-		OnLack: func(r ids.Range) { in.lacked.add(fill, r) }, Clock: pace.Unhurried, New: !in.mayHaveFiles(t.Number), SiteVersion: in.SiteVersion,
+		OnLack: func(r ids.Range) { in.lacked.add(fill, r) }, CheckClock: pace.Unhurried, New: !in.mayHaveFiles(t.Number), SiteVersion: in.SiteVersion,
 	})
 	return err
 }

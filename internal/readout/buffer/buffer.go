@@ -52,6 +52,8 @@ type Config struct {
 	OnLack  func(ids.Range)
 	Metrics *telemetry.Set
 	Clock   pace.Clock // by default the system's
+	// CheckClock paces the checks for events that are due to be spilled. Its waits may end early. By default it is Clock.
+	CheckClock pace.Clock
 	// SiteVersion is the version whose formats may be written. By default it is the newest.
 	SiteVersion func() siteversion.Version
 }
@@ -93,6 +95,7 @@ func Open(c Config) (*Buffer, error) {
 		return nil, errors.New("a buffer needs a disk, a block length and a buffer time")
 	}
 	c.Clock = cmp.Or(c.Clock, pace.System)
+	c.CheckClock = cmp.Or(c.CheckClock, c.Clock)
 	if c.SiteVersion == nil {
 		c.SiteVersion = func() siteversion.Version { return siteversion.Spoken().Newest }
 	}

@@ -14,9 +14,12 @@ import (
 )
 
 const (
-	// journalPeriod is the longest that a mark or release waits to be saved. A block
-	// boundary, or the run's end, is saved at once.
-	journalPeriod = 500 * time.Millisecond
+	// A mark or release waits to be saved for at most journalPeriod and boundaryGrace. A block boundary, or the run's end,
+	// is saved at once. The grace lets a boundary that is a whole number of periods after the last come before the timer.
+	journalPeriod, boundaryGrace = 500 * time.Millisecond, 20 * time.Millisecond
+	// journalStepBytes is how much the file grows by. Syncing an entry that overwrites zeros needs no change to the file
+	// system's own records, and so half of the disk's operations.
+	journalStepBytes = 8 * disk.BlockBytes
 	// journalSlackBytes is how much is appended before the journal is written afresh.
 	journalSlackBytes = 256 << 10
 )
@@ -28,7 +31,9 @@ type journal struct {
 	fill            ids.Fill
 	out             disk.File // nil: the next save writes a new file
 	saved           checkpoint
-	size, rewritten int64 // the file's size now, and just after it was last written afresh
+	size, rewritten int64 // the end of the entries now, and just after the file was last written afresh
+	room            int64 // the end of the zeros that follow the entries
+	blocks          []byte
 }
 
 // journalLoop saves the marks and releases, and deletes spent spill files. That is
@@ -38,7 +43,7 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 	defer j.close()
 	clock := buf.config.Clock
 	for began, open := clock.Now(), true; open; {
-		open = clock.Wait(ctx, journalPeriod-clock.Now().Sub(began), buf.wakeJournal)
+		open = clock.Wait(ctx, journalPeriod+boundaryGrace-clock.Now().Sub(began), buf.wakeJournal)
 		began = clock.Now()
 		buf.mu.Lock()
 		// Boundaries are only ever appended to, so they can be shared.
@@ -107,7 +112,7 @@ func (j *journal) rewrite(c checkpoint) (err error) {
 	if j.out, err = j.disk.Create(path + ".new"); err != nil {
 		return err
 	}
-	j.size = 0
+	j.size, j.room = 0, 0
 	if err := j.writeSynced(appendEntry(nil, j.fill, c, 0)); err != nil {
 		return err
 	}
@@ -120,12 +125,20 @@ func (j *journal) rewrite(c checkpoint) (err error) {
 
 // writeSynced writes an entry in disk blocks of its own, so that a torn write harms no earlier entry.
 func (j *journal) writeSynced(entry []byte) error {
-	blocks := disk.Aligned(len(entry))
-	copy(blocks, entry)
+	bytes := disk.RoundUp(len(entry))
+	end := j.size + int64(bytes)
+	if j.size > 0 && end > j.room {
+		bytes = max(bytes, journalStepBytes)
+	}
+	if len(j.blocks) < bytes {
+		j.blocks = disk.Aligned(bytes)
+	}
+	blocks := j.blocks[:bytes]
+	clear(blocks[copy(blocks, entry):])
 	if _, err := j.out.WriteAt(blocks, j.size); err != nil {
 		return err
 	}
-	j.size += int64(len(blocks))
+	j.size, j.room = end, max(j.room, j.size+int64(bytes))
 	return j.out.Sync()
 }
 

@@ -43,7 +43,7 @@ func (buf *Buffer) spillLoop(ctx context.Context) {
 	s := spiller{Buffer: buf}
 	defer s.closeFile()
 	defer s.setGauges(0, 0, 0) // there may be no later run to reset them
-	clock := buf.config.Clock
+	clock := buf.config.CheckClock
 	for urgent := buf.wakeSpill; clock.Wait(ctx, s.untilCheck(), urgent); {
 		s.updateGauges()
 		more, err := s.spillGroup()

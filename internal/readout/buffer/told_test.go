@@ -1,6 +1,7 @@
 package buffer
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,12 +12,14 @@ import (
 
 func TestTheJournalSaysWhatDispatchersWereToldFromSiteVersion3On(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var version siteversion.Version
-		r := newRig(t, 1<<20, func(c *Config) { c.SiteVersion = func() siteversion.Version { return version } })
+		var version atomic.Int64 // the buffers that have crashed go on reading it
+		r := newRig(t, 1<<20, func(c *Config) {
+			c.SiteVersion = func() siteversion.Version { return siteversion.Version(version.Load()) }
+		})
 		told := eventindex.Told{Masks: 2, Menus: 1, Until: 4}
 		// The last process has yet to hear of the site's version again.
 		for i, known := range []siteversion.Version{siteversion.Second, siteversion.Third, siteversion.Second} {
-			version = known
+			version.Store(int64(known))
 			if r.KeepTold(eventindex.Told{Until: 1}); i < 2 {
 				r.KeepTold(told)
 			}
