@@ -6,10 +6,6 @@ import (
 	"sync/atomic"
 )
 
-// mostSpares is how many returned packets' offsets a reader keeps for later packets. Those would otherwise be most of a
-// readout's garbage.
-const mostSpares = 256
-
 // Reader lends out a ring's messages. They may be returned in any order, and the reader moves the tail past those that
 // have been returned. It is safe for concurrent use.
 type Reader struct {
@@ -18,10 +14,10 @@ type Reader struct {
 	tail   atomic.Uint64 // the ring's own can be overwritten by its driver
 
 	mu     sync.Mutex
-	leases []*Lease   // oldest first
-	next   uint64     // the position after the newest
-	former []*Lease   // from before the driver began the ring afresh
-	spares [][]uint32 // the offsets of packets that have been returned
+	leases []*Lease // oldest first
+	next   uint64   // the position after the newest
+	former []*Lease // from before the driver began the ring afresh
+	spares spares
 }
 
 // Lease keeps one message from being overwritten while the message has users. A new lease has one user.
@@ -114,9 +110,7 @@ func (r *Reader) sweep() {
 func (r *Reader) freeUnused() {
 	r.former = slices.DeleteFunc(r.former, func(l *Lease) bool { return l.users.Load() == 0 })
 	for len(r.leases) > 0 && r.leases[0].users.Load() == 0 {
-		if offsets := r.leases[0].offsets; offsets != nil && len(r.spares) < mostSpares {
-			r.spares = append(r.spares, offsets)
-		}
+		r.spares.put(r.leases[0].offsets, r.ring.Size())
 		r.free(r.leases[0].next)
 		r.leases[0], r.leases = nil, r.leases[1:]
 	}

@@ -2,7 +2,6 @@ package ring
 
 import (
 	"cmp"
-	"slices"
 
 	"valmont.example/kestrel/internal/format/board"
 )
@@ -54,8 +53,8 @@ func (r *Reader) Next() (p board.Packet, lease *Lease, damage error) {
 		return p, nil, damage
 	}
 	var spare []uint32
-	if n := len(r.spares); n > 0 && head != r.next {
-		spare, r.spares = r.spares[n-1], slices.Delete(r.spares, n-1, n)
+	if head != r.next {
+		spare = r.spares.take()
 	}
 	if err := Guard(func() { p, next, damage = r.ring.packet(r.next, head, spare) }); err != nil {
 		return p, nil, err
