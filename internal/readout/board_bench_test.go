@@ -137,10 +137,10 @@ func playBuilders(load boardLoad) error {
 	return builders.Wait()
 }
 
-// BenchmarkOneBoard has a readout serve 250-byte fragments to 2,000 builders at 30 MHz, and to a tenth and three tenths of both. The board and
-// the builders are other processes. Every event was served if none is missing.
+// BenchmarkOneBoard has a readout serve 250-byte fragments to 2,000 builders at 30 MHz, and to a tenth and three tenths of both. Higher rates
+// show the margin. The board and the builders are other processes. Every event was served if none is missing.
 func BenchmarkOneBoard(b *testing.B) {
-	for _, tenths := range []int{1, 3, 10} {
+	for _, tenths := range []int{1, 3, 10, 15, 20} {
 		b.Run(fmt.Sprint("ring/tenths=", tenths), func(b *testing.B) { serveOneBoard(b, tenths, 0) })
 	}
 	b.Run("tcp", func(b *testing.B) { serveOneBoard(b, 10, 6) })
@@ -155,13 +155,13 @@ func serveOneBoard(b *testing.B, tenths, lanes int) {
 	}
 	load := boardLoad{
 		Readout: site.Node{Role: site.Readout, Host: fmt.Sprintf("127.%d.%d.1", 1+rand.IntN(254), rand.IntN(256)), Port: 12000, Boards: 1},
-		Rate:    3e6 * float64(tenths), Builders: 200 * tenths, Lanes: lanes,
+		Rate:    3e6 * float64(tenths), Builders: 200 * min(tenths, 10), Lanes: lanes,
 	}
 	env := node.Env{
 		Site: &site.Site{Config: *load.config()}, Node: load.Readout, Dir: b.TempDir(),
 		Credentials: &credentials.Set{BoardKey: benchKey}, Metrics: telemetry.NewSet(), Log: slog.New(slog.DiscardHandler),
 	}
-	r := &readout{Env: env, intake: newIntake(env), duty: &duty{}}
+	r := &readout{Env: env, intake: newIntake(env), duty: &duty{}, turns: newTurns()}
 	ctx, stop := context.WithCancel(b.Context())
 	var serving errgroup.Group
 	defer func() { stop(); must(serving.Wait()); r.intake.close() }()

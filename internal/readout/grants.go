@@ -49,6 +49,7 @@ type Sender struct {
 	packing *packing // nil while no port is short, since bytes then cost less to send than to pack
 	turns   *turns   // nil for a sender that never waits for others
 	turn    turn
+	waiter  buffer.Waiter
 	scratch buffer.Scratch
 	partial partial
 	gaveUp  time.Time // the last wait for data that was in vain
@@ -136,24 +137,15 @@ func (s *Sender) read(ctx context.Context, h *buffer.Buffer, g *wire.Grant) erro
 
 // await reports whether the events below end have arrived, waiting a little if they are due.
 func (s *Sender) await(ctx context.Context, h *buffer.Buffer, end uint64) bool {
-	if h.Newest().NextID >= end {
-		return true
+	head := h.Newest()
+	if head.NextID >= end || head.Ended || s.Clock.Now().Sub(s.gaveUp) < queuedWithin {
+		return head.NextID >= end
 	}
-	head, moved := h.Head()
-	for left := aheadWait; head.NextID < end; {
-		was, began := head, s.Clock.Now()
-		if head.Ended || began.Sub(s.gaveUp) < queuedWithin {
-			return false
-		}
-		s.Clock.Wait(ctx, left, moved)
-		head, moved = h.Head()
-		now := s.Clock.Now()
-		if left -= now.Sub(began); head == was { // the time is up, or the buffer is closed
-			s.gaveUp = now
-			return false
-		}
+	s.Clock.Wait(ctx, aheadWait, h.Expect(&s.waiter, end))
+	if head = h.StopExpecting(&s.waiter); head.NextID < end && !head.Ended { // the time is up, or the buffer is closed
+		s.gaveUp = s.Clock.Now()
 	}
-	return true
+	return head.NextID >= end
 }
 
 func (s *Sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lendable bool) error {

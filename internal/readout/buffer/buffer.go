@@ -74,6 +74,7 @@ type Buffer struct {
 	index   *eventindex.Index
 	files   spillFiles
 	changed chan struct{} // created on demand, and closed at the next mark
+	waiters []*Waiter     // in the order of their IDs
 	closed  bool
 	witness witness
 	told    eventindex.Told
@@ -203,6 +204,7 @@ func (buf *Buffer) nextChange() <-chan struct{} {
 }
 
 func (buf *Buffer) announce() {
+	buf.wakeWaiters()
 	if buf.changed != nil {
 		close(buf.changed)
 		buf.changed = nil
