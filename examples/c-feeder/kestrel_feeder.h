@@ -32,7 +32,7 @@
 
 enum { KESTREL_MAX_EVENT_BYTES = 8 << 20, KESTREL_PACKET_BYTES = 256 << 10, KESTREL_PACKET_EVENTS = 4096, KESTREL_MARK_NS = 4000000, KESTREL_LEAP_NS = 50000000, KESTREL_MAX_RUNS = 4 };
 enum { KESTREL_HELLO = 1, KESTREL_MARK = 3, KESTREL_END = 4, KESTREL_PACKET = 5, KESTREL_JOINED = 6, KESTREL_WELCOME = 101, KESTREL_STATUS = 102, KESTREL_ERROR = 103, KESTREL_NOTICE = 104 };
-enum { KESTREL_WANTS_NOTICES = 2, KESTREL_CLOCK_SLACK_NS = 100000000 };
+enum { KESTREL_WANTS_NOTICES = 2, KESTREL_CLOCK_SLACK_NS = 100000000, KESTREL_MARK_EVENTS = 4096 };
 enum { KESTREL_ENDED = 1, KESTREL_OVER = 2 }; // a run that has ended needs its ring until it is over
 
 struct kestrel_ring {
@@ -41,6 +41,8 @@ struct kestrel_ring {
   uint64_t size;
   _Alignas(64) _Atomic uint64_t head;
   _Alignas(64) _Atomic uint64_t tail;
+  _Alignas(64) _Atomic uint64_t posts;
+  _Atomic uint64_t posted[2][4];
   _Alignas(4096) char packets[];
 };
 
@@ -61,6 +63,8 @@ struct kestrel_run {
   // The rest is the header's own.
   int64_t began; // start on the monotonic clock, so that a step of the wall clock does not move the beam
   int64_t event_ns, sent_ns;
+  int64_t mark_every_ns; // how often the readout needs a mark, or 0 if it does not say
+  int64_t due_ns;        // marks are sent until one has reached this time, and then only posted
   int64_t borne_ns; // of the newest mark that something has followed. A newer one may be too late, so events may precede it.
   uint64_t taken_id, marked_id, next_id, blocks, next_block, *boundaries;
   uint64_t leap_from, leap_to; // the IDs that the newest mark passed over
@@ -167,7 +171,7 @@ static inline void kestrel_flush(struct kestrel_feeder *f, struct kestrel_run *r
 // kestrel_send_marks stops at a full socket, which takes so short a message whole or not at all.
 static inline void kestrel_send_marks(struct kestrel_feeder *f) {
   for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++)
-    while (f->link >= 0 && r->welcomed && !r->ended && (r->join_due || r->next_block < r->blocks || r->sent_ns < r->marked_ns || r->ends != r->end_sent)) {
+    while (f->link >= 0 && r->welcomed && !r->ended && (r->join_due || r->next_block < r->blocks || (r->sent_ns < r->marked_ns && r->sent_ns < r->due_ns) || r->ends != r->end_sent)) {
       bool boundary = r->next_block < r->blocks;
       struct { struct kestrel_header header; uint64_t ns, id, run; } mark = {{KESTREL_MARK, 24}, r->marked_ns, r->marked_id, r->number};
       if (boundary) mark.ns = r->next_block * r->block_ns, mark.id = r->boundaries[r->next_block];
@@ -183,8 +187,25 @@ static inline bool kestrel_mark_follows(const struct kestrel_run *r, int64_t bea
   return beam_ns > r->event_ns && beam_ns >= r->marked_ns && next_id >= r->next_id && (beam_ns > r->marked_ns || next_id == r->marked_id);
 }
 
+// kestrel_needs_mark reports whether a new mark must be sent, which wakes the readout. Every feeder of a site sends its first
+// mark after the same times and IDs, so that no slice waits for one of them.
+static inline bool kestrel_needs_mark(const struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
+  if (r->mark_every_ns <= 0 || r->marked_ns < 0 || beam_ns >= r->length_ns) return true;
+  return beam_ns - beam_ns % r->block_ns % r->mark_every_ns > r->marked_ns || next_id / KESTREL_MARK_EVENTS > r->marked_id / KESTREL_MARK_EVENTS;
+}
+
+// kestrel_post leaves a mark in the ring, where the readout finds it if this program dies or hangs.
+static inline void kestrel_post(struct kestrel_ring *ring, const struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
+  uint64_t post = atomic_load(&ring->posts) + 1, words[4] = {r->number, r->start, beam_ns, next_id};
+  for (int i = 0; i < 4; i++) atomic_store(&ring->posted[post % 2][i], words[i]);
+  atomic_store(&ring->posts, post);
+}
+
 static inline void kestrel_write_mark(struct kestrel_feeder *f, struct kestrel_run *r, int64_t beam_ns, uint64_t next_id) {
   kestrel_flush(f, r);
+  if (next_id != r->next_id) r->due_ns = beam_ns + 1; // the readout may doubt this mark, and then needs the next one too
+  else if (kestrel_needs_mark(r, beam_ns, next_id)) r->due_ns = beam_ns;
+  else kestrel_post(f->ring, r, beam_ns, next_id);
   // A block that got none of the IDs which an outage has cost would look sound. One ID alone is rather an event that was left out.
   // The guessed boundaries yield to those of any readout that has the events.
   uint64_t from = r->next_id > r->taken_id ? r->next_id : r->taken_id, lost = next_id > from + 1 && (r->marked_ns >= 0 || r->taken_ns > 0) ? next_id - from : 0;
@@ -373,12 +394,17 @@ static inline struct kestrel_run *kestrel_run(struct kestrel_feeder *f) {
   return NULL;
 }
 
+// kestrel_advice is the number after a key of a welcome's JSON, or 0 if the readout does not say.
+static inline int64_t kestrel_advice(const char *json, const char *key) {
+  const char *found = strstr(json, key);
+  return found ? strtoll(found + strlen(key), NULL, 10) : 0;
+}
+
 // kestrel_began is a run's start on the monotonic clock. The readout made the welcome between the hello and now. If its
 // beam time does not fit that, the wall clock has been stepped since the start.
 static inline int64_t kestrel_began(const struct kestrel_feeder *f, const struct kestrel_welcome *w, const char *json) {
-  const char key[] = "\"beam_time_ns\":", *found = strstr(json, key);
   int64_t now = kestrel_clock(CLOCK_MONOTONIC), began = (int64_t)w->start - kestrel_clock(CLOCK_REALTIME) + now;
-  int64_t beam_ns = found ? strtoll(found + strlen(key), NULL, 10) : 0, made = began + beam_ns;
+  int64_t beam_ns = kestrel_advice(json, "\"beam_time_ns\":"), made = began + beam_ns;
   return beam_ns > 0 && (made < f->asked - KESTREL_CLOCK_SLACK_NS || made > now + KESTREL_CLOCK_SLACK_NS) ? now - beam_ns : began;
 }
 
@@ -393,7 +419,7 @@ static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct k
   if (at > 0 && at == f->run_count && w->run <= f->runs[at - 1].number && (w->start < (uint64_t)f->runs[at - 1].start || w->status.ended)) return;
   int64_t began = kestrel_began(f, w, json);
   for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) { // earlier runs that the readout no longer names are over
-    if (at == f->run_count && began - r->began < r->length_ns) r->length_ns = began > r->began ? began - r->began : 0;
+    if (at == f->run_count && began - r->began < r->length_ns) r->length_ns = began > r->began ? began - r->began : 0, r->due_ns = r->marked_ns;
     if (r >= f->runs + at || (r->welcomed && !r->ended)) f->runs[kept++] = *r;
     else free(r->boundaries);
   }
@@ -405,6 +431,7 @@ static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct k
     r->joined_ns = kestrel_now(r);
   }
   r->join_due = r->joined_ns > (int64_t)w->status.taken_ns && strstr(json, "\"beam_time_ns\":"); // an older readout would refuse it
+  r->mark_every_ns = kestrel_advice(json, "\"mark_every_ns\":"), r->due_ns = r->marked_ns;
   kestrel_take_status(r, &w->status);
   r->welcomed = true, r->end_sent = false, r->next_block = w->status.next_block, r->sent_ns = w->status.taken_ns;
 }
@@ -475,7 +502,7 @@ static inline bool kestrel_finish(struct kestrel_feeder *f, bool end_run) {
     kestrel_release(f, on, end_run ? INT64_MAX : -1);
     kestrel_settle(f, on, trusted ? UINT64_MAX : 0, trusted ? INT64_MAX : 0);
     kestrel_mark_written(f, on);
-    on->ends = end_run && on->marked_ns >= 0;
+    on->due_ns = on->marked_ns, on->ends = end_run && on->marked_ns >= 0;
   }
   uint64_t least = UINT64_MAX;
   for (int64_t moved = 0;; kestrel_wait(f, 4)) {

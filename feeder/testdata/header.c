@@ -106,6 +106,22 @@ int main(int argc, char **argv) {
     if (!kestrel_mark(f, r, 0, 7) || !kestrel_event(f, r, 7, 1, &(struct iovec){"payload", 8}) || !kestrel_event(f, r, 1 << 30, 2, &(struct iovec){"payload", 8})) return 1;
     return !kestrel_finish(f, false) || r->marked_id != 8 || r->head_id != 8;
   }
+  if (argc > 1 && strcmp(argv[1], "posted") == 0) { // the readout asks for a mark in each 100 ms, and the program makes one in each 4
+    struct { struct kestrel_header header; uint64_t ns, id, run; } mark;
+    int ends[2];
+    if (socketpair(AF_UNIX, SOCK_STREAM, 0, ends)) return 1;
+    f->run_count = 0, f->link = ends[1];
+    kestrel_take_welcome(f, &(struct kestrel_welcome){.run = 2, .start = 1, .block_ns = 250000000}, "{\"mark_every_ns\":100000000}");
+    for (uint64_t id = 0; id < 90; id++)
+      if (!kestrel_mark(f, r, id * 4000000, id) || !kestrel_event(f, r, id, id * 4000000, &(struct iovec){"payload", 8})) return 1;
+    _Atomic uint64_t *posts = (_Atomic uint64_t *)((char *)f->ring + 192), *slot = posts + 1 + *posts % 2 * 4;
+    if (slot[0] != 2 || slot[1] != 1 || slot[2] != 356000000 || slot[3] != 89) return 1;
+    f->patience_s = 0, kestrel_finish(f, false), kestrel_wait(f, 0);
+    int64_t sent_ms[] = {0, 100, 200, 250, 252, 352, 356};
+    for (int i = 0; i < 7; i++)
+      if (recv(ends[0], &mark, sizeof mark, MSG_DONTWAIT) <= 0 || (int64_t)mark.ns / 1000000 != sent_ms[i]) return 1;
+    return mark.id != 90 || recv(ends[0], &mark, sizeof mark, MSG_DONTWAIT) > 0;
+  }
   f->boards = 2;
   bool taken = kestrel_event(f, r, 7, 0, (struct iovec[]){{calloc(1, 9 << 20), 9 << 20}, {"payload", 8}});
   struct kestrel_packet *packet = (struct kestrel_packet *)f->ring->packets;
