@@ -12,7 +12,6 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
@@ -152,7 +151,7 @@ func (s *session) unreached(now time.Time, readout int) bool {
 
 // reportBoards sends control the evidence on the boards, whenever this node dispatches and has some.
 func (s *Server) reportBoards(ctx context.Context) {
-	for pace.Sleep(ctx, pace.UntilBeat(ReportEvery)) {
+	for s.awaitReport(ctx) {
 		var report nodeapi.BoardReport
 		var due bool
 		if s.act(func(n *Node, now time.Time) { report, due = n.BoardReport(now) }); !due {

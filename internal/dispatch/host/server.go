@@ -31,6 +31,7 @@ type Server struct {
 	standing   map[string]*link.Socket // the connections of the builders that wait for a summons, by name
 	setup      *wire.Setup
 	setupFrame []byte
+	resumed    chan struct{} // is closed when the node dispatches again; nil while no report waits for that
 }
 
 // NewServer returns the host of a farm node or a readout. A readout passes the function that answers its calls.
@@ -81,6 +82,10 @@ func (s *Server) act(change func(n *Node, now time.Time)) Output {
 			}
 		}
 	}
+	if s.resumed != nil && s.node.Dispatching() {
+		close(s.resumed)
+		s.resumed = nil
+	}
 	if out.StepNow {
 		s.stepDue.Ask()
 	}
@@ -127,9 +132,27 @@ func (s *Server) Run(ctx context.Context) {
 	}
 }
 
+// awaitReport waits until a report may be due, and reports whether ctx is still alive. Many readouts dispatch for a moment
+// while a site starts, and must not go on waking for that.
+func (s *Server) awaitReport(ctx context.Context) bool {
+	s.mu.Lock()
+	if !s.node.Dispatching() && s.resumed == nil {
+		s.resumed = make(chan struct{})
+	}
+	resumed := s.resumed
+	s.mu.Unlock()
+	if resumed != nil {
+		select {
+		case <-resumed:
+		case <-ctx.Done():
+		}
+	}
+	return pace.Sleep(ctx, pace.UntilBeat(ReportEvery))
+}
+
 // reportBlocks tells the ledger of the fills' blocks and ends, whenever this node dispatches and control can be reached.
 func (s *Server) reportBlocks(ctx context.Context) {
-	for failing := false; pace.Sleep(ctx, pace.UntilBeat(ReportEvery)); {
+	for failing := false; s.awaitReport(ctx); {
 		var report nodeapi.BlockReport
 		var due bool
 		if s.act(func(n *Node, now time.Time) { report, due = n.BlockReport(now) }); !due {
