@@ -278,7 +278,7 @@ func (s *spiller) noteBlocked(err error) {
 	was := s.files.blocked
 	s.files.blocked = err != nil
 	s.mu.Unlock()
-	if err != nil && !was {
+	if err != nil && !was && s.config.SpillBytes > 0 { // on a site with no spill, every readout would say so whenever events are late
 		slog.Error("cannot spill: dead time follows when readout memory is full", "run", s.config.Fill, "error", err)
 	}
 }
