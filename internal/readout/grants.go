@@ -51,7 +51,6 @@ type Sender struct {
 	turn    turn
 	waiter  buffer.Waiter
 	scratch buffer.Scratch
-	partial partial
 	gaveUp  time.Time // the last wait for data that was in vain
 	frame   []byte
 	vectors [][]byte
@@ -116,23 +115,20 @@ func (s *Sender) Answer(ctx context.Context, g *wire.Grant) error {
 
 // read sends the records that a grant asks for: straight from the buffer, or a copy of the parts.
 func (s *Sender) read(ctx context.Context, h *buffer.Buffer, g *wire.Grant) error {
-	if len(g.Events) == 1 && g.Boards == 0 {
-		return h.Read(ctx, h.Leading(g.Events[0], g.MaxBytes), &s.scratch, func(index []uint32, data [][]byte) error {
-			return s.sendRecords(g, index, data, !s.scratch.FromDisk())
-		})
-	}
-	p := &s.partial
-	p.index, p.data = p.index[:0], p.data[:0]
-	for _, r := range g.Events {
-		for !r.Empty() && (g.MaxBytes == 0 || len(p.data) < g.MaxBytes) {
-			part := h.Leading(r, g.MaxBytes)
-			if err := h.Read(ctx, part, &s.scratch, func(index []uint32, data [][]byte) error { p.add(g, index, data); return nil }); err != nil {
-				return err
-			}
-			r.First = part.End
+	return h.ReadSet(ctx, h.Leading(g.Events, g.MaxBytes), &s.scratch, func(index []uint32, data [][]byte) error {
+		if s.turns != nil && s.scratch.Behind() {
+			s.turns.take(&s.turn, deadline{spilled: s.scratch.FromDisk(), fill: g.Fill, first: g.Events[0].First})
+			defer s.turns.end()
 		}
-	}
-	return s.sendRecords(g, p.index, [][]byte{p.data}, false)
+		if len(g.Events) == 1 && g.Boards == 0 {
+			return s.sendRecords(g, index, data, !s.scratch.FromDisk())
+		}
+		p := partials.Get().(*partial)
+		defer partials.Put(p)
+		p.index, p.data = p.index[:0], p.data[:0]
+		p.add(g, index, data)
+		return s.sendRecords(g, p.index, [][]byte{p.data}, false)
+	})
 }
 
 // await reports whether the events below end have arrived, waiting a little if they are due.
@@ -149,10 +145,6 @@ func (s *Sender) await(ctx context.Context, h *buffer.Buffer, end uint64) bool {
 }
 
 func (s *Sender) sendRecords(g *wire.Grant, index []uint32, data [][]byte, lendable bool) error {
-	if s.turns != nil && s.scratch.Behind() {
-		s.turns.take(&s.turn, deadline{spilled: s.scratch.FromDisk(), fill: g.Fill, first: g.Events[0].First})
-		defer s.turns.end()
-	}
 	piece := wire.Piece{LostPackets: s.Socket.Path().Lost, Index: index}
 	for _, d := range data {
 		piece.Bytes += len(d)

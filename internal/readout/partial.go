@@ -3,6 +3,7 @@ package readout
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -15,6 +16,10 @@ type partial struct {
 	joiner
 }
 
+// partials are shared by all senders, which use one only within a turn. Such grants come when the site is short, and it
+// cannot then afford to fault in fresh memory for every connection of every readout.
+var partials = sync.Pool{New: func() any { return new(partial) }}
+
 // joiner takes records from memory that is cut into pieces at no particular places.
 type joiner struct {
 	joined []byte // the records that lay in several pieces
@@ -24,9 +29,13 @@ type joiner struct {
 // walk waits for memory at every step, and the waits of several overlap (journal/one-model.md).
 const lanes = 16
 
-// add copies in what the grant wants of some records, which lie end to end in data.
+// add copies in what the grant wants of some records, which lie end to end in data. It may stop once it has the
+// most bytes that the grant allows.
 func (p *partial) add(g *wire.Grant, index []uint32, data [][]byte) {
 	for group := range slices.Chunk(index, lanes) {
+		if g.MaxBytes > 0 && len(p.data) >= g.MaxBytes {
+			return
+		}
 		var records [lanes][]byte
 		p.joined = p.joined[:0]
 		for i, entry := range group {

@@ -34,7 +34,7 @@ type Scratch struct {
 	data    [][]byte
 	batches []eventindex.Batch
 	disk    []byte
-	whole   bool // every event is in memory, so no entry of the index is Lost or Overflow
+	whole   bool // every event of the span is in memory, so no entry of the index is Lost or Overflow
 	behind  bool
 }
 
@@ -53,11 +53,17 @@ func (s *Scratch) Behind() bool { return s.behind }
 // They point into the rings, which cannot be reused until send returns, so send
 // must not block, and must not keep or change the bytes.
 func (buf *Buffer) Read(ctx context.Context, r ids.Range, scratch *Scratch, send func(index []uint32, data [][]byte) error) error {
-	if r.Len() > MaxReadEvents {
-		return fmt.Errorf("read of %d events: the limit is %d", r.Len(), MaxReadEvents)
+	return buf.ReadSet(ctx, ids.Set{r}, scratch, send)
+}
+
+// ReadSet is Read for events that need not be consecutive. The index has no entries for those in between.
+func (buf *Buffer) ReadSet(ctx context.Context, events ids.Set, scratch *Scratch, send func(index []uint32, data [][]byte) error) error {
+	count := events.Len()
+	if count > MaxReadEvents {
+		return fmt.Errorf("read of %d events: the limit is %d", count, MaxReadEvents)
 	}
-	scratch.index = slices.Grow(scratch.index[:0], int(r.Len()))[:r.Len()]
-	marked, err := buf.awaitAndPin(ctx, r, scratch)
+	scratch.index = slices.Grow(scratch.index[:0], int(count))[:count]
+	marked, err := buf.awaitAndPin(ctx, events, scratch)
 	if err != nil {
 		return err
 	}
@@ -67,11 +73,15 @@ func (buf *Buffer) Read(ctx context.Context, r ids.Range, scratch *Scratch, send
 		}
 		buf.lent.Add(-1)
 	}()
-	if err := buf.gather(marked, scratch); err != nil {
+	if err := buf.gather(events, marked, scratch); err != nil {
 		return err
 	}
 	if !scratch.whole {
-		buf.tellLack(r.First, scratch.index)
+		index := scratch.index
+		for _, r := range events {
+			buf.tellLack(r.First, index[:r.Len()])
+			index = index[r.Len():]
+		}
 	}
 	if shrunk := ring.Guard(func() { err = send(scratch.index, scratch.data) }); shrunk != nil {
 		return shrunk
@@ -92,32 +102,32 @@ func (buf *Buffer) tellLack(first uint64, index []uint32) {
 	buf.config.OnLack(ids.Range{First: first + uint64(from), End: first + uint64(end)})
 }
 
-// Leading returns as much of the start of r as a piece of maxBytes needs from the spill, with some to spare. It is never
-// empty unless r is. A maxBytes of 0 is no limit.
-func (buf *Buffer) Leading(r ids.Range, maxBytes int) ids.Range {
+// Leading returns as many of the first events as a piece of maxBytes needs from the spill, with some to spare. It is never
+// empty unless events is. A maxBytes of 0 is no limit.
+func (buf *Buffer) Leading(events ids.Set, maxBytes int) ids.Set {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
 	left := min(2*maxBytes, maxReadSpillBytes/2)
-	for i, b := range buf.index.Overlapping(r) {
-		if maxBytes > 0 && i > 0 && b.Spilled() { // r may have little of the first
+	for i, b := range buf.index.Overlapping(events.Span()) {
+		if maxBytes > 0 && i > 0 && b.Spilled() && events.Overlaps(b.Range) { // little of the first may be wanted
 			if left -= int(b.Place.Bytes); left < 0 {
-				return ids.Range{First: r.First, End: min(r.End, b.End)}
+				return events.Within(ids.Range{End: b.End})
 			}
 		}
 	}
-	return r
+	return events
 }
 
-// awaitAndPin copies the batches that hold r into s, and pins them. It
-// returns r without what lies past the run's end.
-func (buf *Buffer) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (ids.Range, error) {
+// awaitAndPin copies the batches that hold the events into s, and pins them. It
+// returns the events' span, without what lies past the run's end.
+func (buf *Buffer) awaitAndPin(ctx context.Context, events ids.Set, s *Scratch) (marked ids.Range, _ error) {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	for {
-		if err := buf.refusal(r); err != nil {
-			return r, err
+	for marked = events.Span(); ; {
+		if err := buf.refusal(events); err != nil {
+			return marked, err
 		}
-		if head := buf.index.Head; head.Ended || head.Started && r.End <= head.NextID {
+		if head := buf.index.Head; head.Ended || head.Started && marked.End <= head.NextID {
 			break
 		}
 		changed := buf.nextChange()
@@ -128,24 +138,32 @@ func (buf *Buffer) awaitAndPin(ctx context.Context, r ids.Range, s *Scratch) (id
 		}
 		buf.mu.Lock()
 		if err := ctx.Err(); err != nil {
-			return r, err
+			return marked, err
 		}
 	}
-	r.End = min(r.End, buf.index.Head.NextID)
+	marked.End = min(marked.End, buf.index.Head.NextID)
 	s.batches = s.batches[:0]
 	buf.lent.Add(1)
 	s.behind = buf.index.HoldsBefore(buf.nowNs() - int64(buf.config.Depth/behindInDepth))
 	var inMemory uint64
-	for _, b := range buf.index.Overlapping(r) {
+	for _, b := range buf.index.Overlapping(marked) {
+		held := b.Clip(marked)
+		if !events.Overlaps(held) {
+			continue
+		}
 		b.Pin()
 		if s.batches = append(s.batches, *b); len(b.Parts) > 0 {
-			inMemory += b.Clip(r).Len()
+			inMemory += held.Len()
 		}
 	}
-	if s.whole = inMemory == uint64(len(s.index)); !s.whole {
-		buf.indexLacks(r, s.index)
+	if s.whole = inMemory == events.Span().Len(); !s.whole {
+		index := s.index
+		for _, r := range events {
+			buf.indexLacks(r.Clip(marked), index[:r.Len()])
+			index = index[r.Len():]
+		}
 	}
-	return r, nil
+	return marked, nil
 }
 
 // indexLacks gives each event the entry that it keeps if no batch has its record. The caller holds buf.mu.
@@ -160,20 +178,27 @@ func (buf *Buffer) indexLacks(marked ids.Range, index []uint32) {
 	}
 }
 
-func (buf *Buffer) refusal(r ids.Range) error {
-	switch answer := buf.index.Refusal(r).Answer; {
-	case buf.closed:
+func (buf *Buffer) refusal(events ids.Set) error {
+	if buf.closed {
 		return ErrClosed
-	case answer == wire.GivenUp:
-		return ErrGivenUp
-	case answer == wire.Released:
-		return ErrReleased
+	}
+	if buf.index.Refusal(events.Span()).Answer == wire.Sent {
+		return nil
+	}
+	for _, r := range events {
+		switch buf.index.Refusal(r).Answer {
+		case wire.GivenUp:
+			return ErrGivenUp
+		case wire.Released:
+			return ErrReleased
+		default:
+		}
 	}
 	return nil
 }
 
 // gather fills in the index and the data from the batches, without the lock.
-func (buf *Buffer) gather(r ids.Range, s *Scratch) error {
+func (buf *Buffer) gather(events ids.Set, marked ids.Range, s *Scratch) error {
 	var diskBytes int
 	for i := range s.batches {
 		diskBytes += spillReadBytes(&s.batches[i])
@@ -185,15 +210,16 @@ func (buf *Buffer) gather(r ids.Range, s *Scratch) error {
 		s.disk = disk.Aligned(diskBytes)
 	}
 	s.data, s.disk = s.data[:0], s.disk[:diskBytes]
-	room := s.disk
+	room, index := s.disk, s.index // the index begins at the first of events
 	for i := range s.batches {
 		b := &s.batches[i]
-		want := b.Clip(r)
-		index := s.index[want.First-r.First : want.End-r.First]
-		parts := b.Parts
+		for events[0].End <= b.First {
+			events, index = events[1:], index[events[0].Len():]
+		}
+		held, parts := b.Clip(marked), b.Parts
 		if b.Spilled() {
 			var err error
-			if parts, err = buf.readSpilled(s.Reads, *b, want, room); err != nil {
+			if parts, err = buf.readSpilled(s.Reads, *b, events.Within(held), room); err != nil {
 				if errors.Is(err, errLeftReading) {
 					s.disk = nil // that read may yet write into it
 				}
@@ -201,13 +227,16 @@ func (buf *Buffer) gather(r ids.Range, s *Scratch) error {
 			}
 			room = room[spillReadBytes(b):]
 		}
-		s.data = appendRecords(s.data, index, parts, int(want.First-b.First))
+		for rest, at := events, uint64(0); len(rest) > 0 && rest[0].First < held.End; rest, at = rest[1:], at+rest[0].Len() {
+			want := rest[0].Clip(held)
+			s.data = appendRecords(s.data, index[at+want.First-rest[0].First:][:want.Len()], parts, int(want.First-b.First))
+		}
 	}
 	return nil
 }
 
 // readSpilled returns the records of b, or no part if the disk no longer has them intact.
-func (buf *Buffer) readSpilled(reads *DiskReads, b eventindex.Batch, want ids.Range, buffer []byte) ([]eventindex.Part, error) {
+func (buf *Buffer) readSpilled(reads *DiskReads, b eventindex.Batch, want ids.Set, buffer []byte) ([]eventindex.Part, error) {
 	part, err := reads.do(spillSpot{buf, b.Place}, func() (eventindex.Part, error) {
 		return readSpillRecord(buf.config.Disk, buf.dir, buf.config.Fill, &b, buffer)
 	})

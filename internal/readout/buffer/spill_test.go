@@ -398,8 +398,8 @@ func TestAPieceReadsOnlyItsShareOfTheSpill(t *testing.T) {
 		r := newRig(t, 4<<20)
 		r.beam(8 * time.Second)
 		all := span(3, 6000)
-		part := r.Leading(all, 100<<10)
-		if part.First != all.First || part.Len() < 100 || part.Len() > 2000 || r.Leading(all, 1).Empty() || r.Leading(all, 0) != all {
+		part := r.Leading(ids.Of(all), 100<<10).Span()
+		if part.First != all.First || part.Len() < 100 || part.Len() > 2000 || r.Leading(ids.Of(all), 1).Span().Empty() || r.Leading(ids.Of(all), 0).Span() != all {
 			t.Errorf("100 KiB of %v, at 1 KB each, are said to need %v", all, part)
 		}
 		r.wantHeld(part.First, part.End)
