@@ -31,17 +31,20 @@ type journal struct {
 	fill            ids.Fill
 	out             disk.File // nil: the next save writes a new file
 	saved           checkpoint
-	size, rewritten int64 // the end of the entries now, and just after the file was last written afresh
+	size, rewritten int64 // the end of the entries now, and the place from which the slack counts
 	room            int64 // the end of the zeros that follow the entries
 	blocks          []byte
+	// sooner is taken off the slack of the first file. A site's journals all grow alike, and would otherwise be written
+	// afresh at one moment.
+	sooner int64
 }
 
 // journalLoop saves the marks and releases, and deletes spent spill files. That is
 // kept out of the spiller's goroutine because deleting a large file can be slow.
 func (buf *Buffer) journalLoop(ctx context.Context) {
-	j := journal{disk: buf.config.Disk, dir: buf.dir, fill: buf.config.Fill}
-	defer j.close()
 	clock := buf.config.Clock
+	j := journal{disk: buf.config.Disk, dir: buf.dir, fill: buf.config.Fill, sooner: int64(clock.Uint64() % journalSlackBytes)}
+	defer j.close()
 	for began, open := clock.Now(), true; open; {
 		open = clock.Wait(ctx, journalPeriod+boundaryGrace-clock.Now().Sub(began), buf.wakeJournal)
 		began = clock.Now()
@@ -116,7 +119,7 @@ func (j *journal) rewrite(c checkpoint) (err error) {
 	if err := j.writeSynced(appendEntry(nil, j.fill, c, 0)); err != nil {
 		return err
 	}
-	j.rewritten = j.size
+	j.rewritten, j.sooner = j.size-j.sooner, 0
 	if err := j.disk.Rename(path+".new", path); err != nil {
 		return err
 	}

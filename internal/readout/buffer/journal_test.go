@@ -63,3 +63,32 @@ func TestTheJournalIsSyncedTwiceInABlockWhoseBoundaryIsALittleLate(t *testing.T)
 		}
 	})
 }
+
+func TestJournalsThatBeginTogetherAreWrittenAfreshAtDifferentTimes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readouts = 24
+		var rigs []*rig
+		for range readouts {
+			rigs = append(rigs, newRig(t, 1<<20, func(c *Config) { c.Disk = disktest.New() }))
+		}
+		sizes, together, all := make([]int, readouts), 0, 0
+		for second := range 40 {
+			time.Sleep(time.Second)
+			afresh := 0
+			for i, r := range rigs {
+				must(t, r.Mark(int64(second+1)*1e9, 0, nil, nil))
+				synctest.Wait()
+				r.Release(set(0, uint64(second+1)))
+				size := len(r.config.Disk.(*disktest.Memory).Stored(filepath.Join(r.dir, journalName)))
+				if size < sizes[i] {
+					afresh++
+				}
+				sizes[i] = size
+			}
+			together, all = max(together, afresh), all+afresh
+		}
+		if all < readouts/2 || together > readouts/2 {
+			t.Errorf("%d of %d journals were written afresh in 40 s, and %d in one second", all, readouts, together)
+		}
+	})
+}
