@@ -33,6 +33,7 @@ fills its dead time, and raises its revision.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run model.RunInfo, q archive.Query) error {
+				noticeFlagsOfCopy(cmd, r, run)
 				q.Sources = countOpen || programs
 				return listBlocks(cmd, o, r, q, run.Flags, programs)
 			})

@@ -12,7 +12,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-func TestLumiSaysHowNewACopysFlagsAre(t *testing.T) {
+func TestReadersOfFlagsSayHowNewACopysFlagsAre(t *testing.T) {
 	c, to := archivetest.Example(t).Serve(t), "file://"+t.TempDir()
 	copyRun := func() {
 		cmd, _, _ := capturedCommand(t)
@@ -22,7 +22,7 @@ func TestLumiSaysHowNewACopysFlagsAre(t *testing.T) {
 	}
 	want := func(text string) {
 		t.Helper()
-		for _, reader := range []string{"lumi --good", "lumi"} {
+		for _, reader := range []string{"lumi --good", "lumi", "blocks"} {
 			if said, err := execute(t.Context(), reader+" --run 1 --from "+to); err != nil || !strings.Contains(said, text) {
 				t.Errorf("%s gives %v, and does not say %q:\n%s", reader, err, text, said)
 			}

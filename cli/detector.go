@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/emulator/frontend"
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -44,6 +45,9 @@ func newDetectorCommand(o *options) *cobra.Command {
 			c := frontend.Config{Buffer: s.ReadoutBuffer, Config: feeder.Config{
 				FirstBoard: n.FirstBoard, Boards: n.Boards, RingBytes: s.MemoryBytes(n), Lanes: lanes, Synthetic: s.Synthetic(),
 			}}
+			if (node.Env{Site: s.Site, Node: n}).Crowded() {
+				c.Turn = float64(index) / float64(len(s.Of(site.Readout)))
+			}
 			if lanes == 0 && !owned {
 				c.Dial = dialRing(s.NodeDir(n))
 			} else if lanes > 0 {

@@ -58,15 +58,21 @@ func historyRows(changes []model.Change, alarms []model.AlarmRecord) (rows []his
 }
 
 func newAcknowledgeCommand(o *options) *cobra.Command {
-	return &cobra.Command{
+	var alarm userapi.AlarmRef
+	cmd := &cobra.Command{
 		Use:   "acknowledge ALARM",
 		Short: "Say that you have seen an alarm, until it ends or gets worse",
 		Args:  cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {
-			if err := c.Control.Acknowledge(cmd.Context(), args[0]); err != nil {
+			alarm.Name = args[0]
+			if err := c.Control.AcknowledgeAs(cmd.Context(), alarm); err != nil {
 				return err
+			} else if alarm.Usual {
+				return o.sayDone(cmd, alarm, "you have called the change usual", "%s is acknowledged, and the next run takes the change as usual", alarm.Name)
 			}
-			return o.sayDone(cmd, userapi.AlarmRef{Name: args[0]}, "you have acknowledged it", "%s is acknowledged", args[0])
+			return o.sayDone(cmd, alarm, "you have acknowledged it", "%s is acknowledged", alarm.Name)
 		}),
 	}
+	cmd.Flags().BoolVar(&alarm.Usual, "usual", false, "for board_changed and histogram_changed: the change was meant, so the next run takes it as usual")
+	return cmd
 }

@@ -123,7 +123,7 @@ func (o *options) chooseMenu(cmd *cobra.Command, c *connection, name string, req
 	var chosen model.Menu
 	if request.DefaultMenu = c.Site.GivesScenario; name != "" {
 		chosen, err = o.storeMenu(cmd, c, name, comingEvents)
-		request.Menu = chosen.Version
+		request.Menu, request.Histograms = chosen.Version, chosen.Histograms
 	} else if err = launch.OfferMenu(cmd.Context(), c.Control, c.Site); err == nil {
 		chosen, _ = c.Control.Menu(cmd.Context(), "") // if none is in force, the start's refusal says so
 	}
@@ -265,7 +265,7 @@ func newMenuSwitchCommand(o *options) *cobra.Command {
 				err = awaitFarm(cmd, c, found)
 			}
 			if err == nil {
-				found, err = c.Control.SwitchMenu(cmd.Context(), found.Version)
+				found, err = c.Control.SwitchToStored(cmd.Context(), found)
 			}
 			if err != nil {
 				return err

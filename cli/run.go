@@ -43,6 +43,7 @@ func newRunStartCommand(o *options) *cobra.Command {
 			var run model.Run
 			giveUp := time.Now().Add(wait)
 			menuReady := false
+			cmd.SetErr(&saidOnce{to: cmd.ErrOrStderr()})
 			err = pollUntil(cmd.Context(), func() (bool, error) {
 				began := time.Now()
 				if err = o.chooseMenu(cmd, c, menuName, &request); err == nil { // storing it needs the stores too

@@ -58,7 +58,10 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			if err := awaitFarm(cmd, c, stored); err != nil {
 				return err
 			}
-			moved, err := c.Control.MoveBacklog(cmd.Context(), userapi.MoveBacklog{Run: run, Menu: stored.Version, Force: err == nil, Tried: tried}) // control need not try it again
+			moved, err := c.Control.MoveBacklog(cmd.Context(), userapi.MoveBacklog{
+				Run: run, Menu: stored.Version, Histograms: stored.Histograms,
+				Force: err == nil, Tried: tried, // control need not try it again
+			})
 			if err != nil {
 				return err
 			}

@@ -95,12 +95,15 @@ func (e *Event) Size() int {
 // AppendTo appends the event's bytes: its fragments in board order. They do not
 // depend on how the fragments arrived, so they are what is stored and hashed.
 func (e *Event) AppendTo(dst []byte) []byte {
+	// Fragments that came from different readouts lie far apart, so each is asked of memory so many boards before its turn.
+	const ahead = 8
 	data, from, to := e.Memory(), 0, 0 // neighbours in Data are copied together
 	for board, at := range e.Offsets {
 		if at >= Unfetched && e.Fragment(board) == nil {
 			continue
 		}
 		if int(at) != to {
+			e.Prefetch(board+ahead, board+ahead)
 			dst = append(dst, data[from:to]...)
 			from = int(at)
 		}

@@ -15,7 +15,11 @@
 	MOVQ walk_id(R15), R11     \
 	XORL R14, R14
 
+// PREFETCHW_AX asks for the line at AX, in order to write it. Go's assembler has no name for the instruction.
+#define PREFETCHW_AX BYTE $0x0F; BYTE $0x0D; BYTE $0x08
+
 // RECORD starts on the next record, if there is one and it lies within the bytes. Its last fragment gives the beam time.
+// It asks for the row of the eighth record after it, which another core has probably just written for another readout.
 #define RECORD \
 	MOVQ  walk_regular(R15), AX     \
 	CMPQ  AX, (walk_lengths+8)(R15) \
@@ -34,6 +38,10 @@
 	IMULQ walk_stride(R15), AX      \
 	MOVQ  walk_offsets(R15), DI     \
 	LEAQ  (DI)(AX*4), DI            \
+	MOVQ  walk_stride(R15), AX      \
+	SHLQ  $5, AX                    \
+	ADDQ  DI, AX                    \
+	PREFETCHW_AX                    \
 	MOVQ  walk_boards(R15), R13     \
 	LEAQ  (DI)(R13*4), R13          \
 	MOVQ  walk_firstBoard(R15), R12 \

@@ -4,6 +4,8 @@ Each entry records a design decision or an investigation: the problem, the optio
 those of its time; [the docs](../README.md#documentation) describe the product as it is.
 The fault scripts that entries name are in the folder `faults/` of commit `f2fe9f4`.
 
+[The targets](the-targets.md) gives each aim of the latest round with its measured figure.
+
 ## The data path
 
 - [the-way-in.md](the-way-in.md): How fragments reach a readout, and outlive it.
@@ -20,9 +22,11 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [dispatch-hosts.md](dispatch-hosts.md): Dispatch on farm nodes, the cost of the readouts' loads, and one way to stop a fill.
 - [the-calendar.md](the-calendar.md): Why builders do not take turns by a calendar, with the figures of its prototype.
 - [a-faltering-builder.md](a-faltering-builder.md): Hedging a hung or limping builder before its slice is late.
+- [a-limit-that-confirms-itself.md](a-limit-that-confirms-itself.md): How the window followed a false limit on crowded hosts, the changes that ended it, and what a long stall still costs.
 - [a-site-with-slow-slices.md](a-site-with-slow-slices.md): Why the planner throttled a site that had room, and what is left of its faults at the peak.
 - [the-control-of-load.md](the-control-of-load.md): The planner as a package of its own, when it climbs and comes down, and the estimates that could not be deleted.
 - [the-handover.md](the-handover.md): Attempts that outlive their dispatcher, steady office, and what each part gains.
+- [a-handover-on-many-machines.md](a-handover-on-many-machines.md): Why a change of dispatcher cost over a second there.
 - [one-model.md](one-model.md): Scheduling from measured capacity, what each part gains, and old against new on many machines.
 - [hidden-waits.md](hidden-waits.md): Why the model blamed the farm for a slow readout, larger slices in two steps, and a takeover under overload.
 - [the-ladder.md](the-ladder.md): Keeping the physics with part of the farm.
@@ -65,6 +69,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [decisions-are-the-record.md](decisions-are-the-record.md): Why closed blocks alone say where a mask or menu began.
 - [commands-wait-for-evidence.md](commands-wait-for-evidence.md): Commands wait for evidence of where the beam is.
 - [every-node-keeps-the-time.md](every-node-keeps-the-time.md): A new leader asks the other nodes for the beam time.
+- [giving-up-together.md](giving-up-together.md): Why the readouts give up on their feeders in three steps, and why only an operator ends the wait for the rest.
 - [unknown-is-not-unfed.md](unknown-is-not-unfed.md): When a fill may end without its feeders, and what they are asked for afterwards.
 - [what-marks-cannot-tell.md](what-marks-cannot-tell.md): What marks cannot tell.
 
@@ -129,10 +134,11 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [simulating-the-hard-faults.md](simulating-the-hard-faults.md): Losses in two racks, steps of the clocks and the ledger's invariants, with the bugs that they found.
 - [ci-queue.md](ci-queue.md): How CI gives each site cores of its own.
 - [ci-on-idle-time.md](ci-on-idle-time.md): Running the linters, the simulation and tests with fake time on what the sites leave idle.
+- [ci-process-starts.md](ci-process-starts.md): What the system tests spent on starting processes, and why CI still takes over 15 minutes.
 - [one-checker.md](one-checker.md): The rules that moved from the Python checkers into the Go checker.
 - [retiring-the-fault-scripts.md](retiring-the-fault-scripts.md): Which Go test guards each bug whose script was deleted.
 - [review-of-tests-after-the-redesign.md](review-of-tests-after-the-redesign.md): A second model's verdicts on the changed tests, and the scripts that no longer apply.
-- Checks of single parts, by testers who did not write them: [the handover](checks/handover.md), [stops and clocks](checks/stops-and-clocks.md), [flags and alarms](checks/flags-and-alarms.md), [guards on nodes](checks/guards-on-nodes.md), [moves and releases](checks/moves-and-releases.md), [readers and recovery](checks/readers-and-recovery.md), [freeing](checks/freeing.md), [holds and revocations](checks/holds-and-revocations.md), [releases and old copies](checks/releases-and-old-copies.md), [samples and blame](checks/samples-and-blame.md), [summaries](checks/summaries.md), [changed tests](checks/changed-tests.md), [late changes and lost outcomes](checks/losses.md), [block flags and the wait for feeders](checks/block-flags-and-feeders.md), [histograms](checks/histograms.md), [the alarm on contents](checks/contents-alarm.md), and the [first](checks/the-record.md), [second](checks/the-second-record.md) and [third](checks/the-third-record.md) records against the promises.
+- Checks of single parts, by testers who did not write them: [the handover](checks/handover.md), [stops and clocks](checks/stops-and-clocks.md), [flags and alarms](checks/flags-and-alarms.md), [guards on nodes](checks/guards-on-nodes.md), [moves and releases](checks/moves-and-releases.md), [readers and recovery](checks/readers-and-recovery.md), [freeing](checks/freeing.md), [holds and revocations](checks/holds-and-revocations.md), [releases and old copies](checks/releases-and-old-copies.md), [samples and blame](checks/samples-and-blame.md), [summaries](checks/summaries.md), [changed tests](checks/changed-tests.md), [late changes and lost outcomes](checks/losses.md), [block flags and the wait for feeders](checks/block-flags-and-feeders.md), [returning feeders and steep shortages](checks/returning-feeders.md), [histograms](checks/histograms.md), [the alarm on contents](checks/contents-alarm.md), [second readings of changed tests](checks/second-readings.md), [the corrections of the judge](checks/the-judges-corrections.md), [the manual](checks/the-manual.md), [a review of the last changes](checks/review-of-the-last-changes.md), [the older fault scripts](checks/the-fault-scripts.md), [the list of promises](checks/promises.md), and the [first](checks/the-record.md), [second](checks/the-second-record.md), [third](checks/the-third-record.md) and [last](checks/the-last-record.md) records against the promises.
 - [keeping-summaries.md](keeping-summaries.md): Streams that keep tables or boards, in the record that the event already had.
 - [checking-summaries.md](checking-summaries.md): How the checker, the audit and the simulation know the right summary, and how its cost is measured.
 - [contents-alarm.md](contents-alarm.md): Telling a board whose data has changed from the luminosity, busy bursts and chance.
@@ -140,7 +146,9 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 
 ## Speed and scale
 
-- [production-fill.md](production-fill.md): All features and faults in one fill, and its first results.
+- [production-fill.md](production-fill.md): All features and faults in one fill, and the three bottlenecks that it showed.
+- [an-hours-fill.md](an-hours-fill.md): What every role uses over an hour of faults, with a backlog.
+- [upgrade-and-install.md](upgrade-and-install.md): A site of the last release upgraded under beam and taken back, and both ways to install.
 - [baseline.md](baseline.md): The rates of the first commit that ran whole.
 - [speed.md](speed.md): Where the processor's time went, and which designs won it back.
 - [top-rate.md](top-rate.md): What bounds the whole job's rate on one machine.
@@ -149,6 +157,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [vector-kernels.md](vector-kernels.md): Batches, vector kernels and prefetching in both stages.
 - [many-machines.md](many-machines.md): Fills on many machines.
 - [the-tail.md](the-tail.md): Why slices were late at 480 readouts, and what cured it.
+- [the-order-of-grants.md](the-order-of-grants.md): Asking slow readouts first, and the readouts of one machine together.
 - [the-slowest-readout.md](the-slowest-readout.md): The queue at the slowest readout.
 - [wiped-readouts-at-scale.md](wiped-readouts-at-scale.md): Three costs of a wiped disk that grew with the site.
 - [filing-closed-blocks.md](filing-closed-blocks.md): Keeping past fills out of the leader, and control's ceiling.
@@ -180,6 +189,8 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [riding-through-faults.md](riding-through-faults.md): What made a full machine fail under faults.
 - [trying-the-lowest-step-again.md](trying-the-lowest-step-again.md): Trying the lowest step again.
 - [the-briefs-test.md](the-briefs-test.md): The brief's test on many machines.
+- [where-the-time-goes.md](where-the-time-goes.md): Where a slice's time goes on many machines, beside the limit.
+- [where-the-time-goes-on-one-machine.md](where-the-time-goes-on-one-machine.md): The same on one machine, and what stands in the way of a higher rate.
 - [twice-the-rate.md](twice-the-rate.md): Twice the rate, from 480 sources.
 - [what-parking-costs.md](what-parking-costs.md): What parking costs a short farm.
 
@@ -229,6 +240,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-large-event-brought-advice-to-add-nodes.md](bugs/a-large-event-brought-advice-to-add-nodes.md): An event that was too large brought advice to add nodes.
 - [a-race-in-etcd.md](bugs/a-race-in-etcd.md): A harmless data race inside etcd failed a test.
 - [a-replaced-dispatchers-level-stayed.md](bugs/a-replaced-dispatchers-level-stayed.md): A replaced dispatcher's prescale level stayed for ever.
+- [a-stray-archive-unfiled-volumes-for-ever.md](bugs/a-stray-archive-unfiled-volumes-for-ever.md): A leftover archive was never deleted, and made the ledger write manifests without end.
 - [a-successor-never-tried-whole-events.md](bugs/a-successor-never-tried-whole-events.md): A successor could stay at the top prescale level on a sound site.
 - [a-run-cut-short-showed-no-loss.md](bugs/a-run-cut-short-showed-no-loss.md): A run that ended without its feeders showed a live time of 100%.
 - [an-old-release-came-back.md](bugs/an-old-release-came-back.md): Returning feeders did not fill the dead time at a run's end.
@@ -339,6 +351,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [an-input-is-deleted-before-its-result-is-missed.md](bugs/an-input-is-deleted-before-its-result-is-missed.md): A returning input was deleted before its result was missed.
 - [an-old-mirror-excuses-silent-stores.md](bugs/an-old-mirror-excuses-silent-stores.md): An old mirror excused the stores that could know more.
 - [an-outdated-file-is-overwritten.md](bugs/an-outdated-file-is-overwritten.md): An export overwrote an earlier `*.outdated` file, and listed one that was not there.
+- [an-unfinished-audit-broke-a-rule.md](bugs/an-unfinished-audit-broke-a-rule.md): The checker wanted an audit to succeed while a store was down.
 - [an-unheard-farm-writes-to-an-unheard-store.md](bugs/an-unheard-farm-writes-to-an-unheard-store.md): `scrub` passed while an unheard farm wrote to an unheard store.
 - [an-unheard-store-counts-as-swept.md](bugs/an-unheard-store-counts-as-swept.md): A store that only control could not hear counted as swept.
 - [an-unused-pin-stopped-a-menu.md](bugs/an-unused-pin-stopped-a-menu.md): An unused pin stopped a stored menu.

@@ -63,3 +63,17 @@ I later looked for a rule that would end this wait, and there is none. Take two 
 2. A machine is added to rack B. Then all stores are switched off, except that one and the machine in rack A. A run is taken on those two, which is allowed since they are in two racks. The disk in rack B is then emptied, the machine in rack A is switched off, the other stores are switched on, and control's disks are lost.
 
 The stores that answer say exactly the same in both. In the second, the silent machine has the only record of that run's decisions. So `recover` must wait in both, and this is now a stated limit. It has become rarer, because control [writes a scrapped machine's stores off](going-on-with-dead-hardware.md) after half an hour, and a recovery does not wait for those.
+
+## Notes, clones and ordinary folders
+
+This detail comes from [the manual](../docs/disks.md), which keeps what a user must know.
+
+If the site's `dir` is itself on the disk, the store keeps a second note among the credentials. Control keeps a note too, and raises `node_mismatch` for a store that returns without its mount. That guard fails while control is down. So where the credentials are read-only, or are on the disk too, set `KESTREL_NOTES` to a writable folder on another file system, as the supplied systemd units do. A store raises `store_disk_missing` and waits if it finds that `dir` has been copied to a disk at the same path, and it can keep no note outside that disk. Set the variable and restart it. Or make sure that no old folder lies under the mount point, and then remove the note that the log names. A store that can write no second note waits up to half a second for control before it takes data. If `e605018` or an earlier program was the last to serve its folder, it waits until control has answered.
+
+An ordinary folder cannot be unmounted. So if a store without `disks` had its folder on the same file system as `dir`, and finds only that folder emptied when it starts, it formats the folder again. So does a wholly new machine, if the store was and is on the root file system.
+
+If you add a disk at a new mount point after you have removed one, control forgets the removed store, and the new disk gets a name of its own.
+
+| The disk | What happens |
+|---|---|
+| A clone of another disk, label included | Nothing shows which of the two is the original, so neither is shut out. The one that is running keeps the store's name. Within a few seconds the other gets a new ID, and runs as a store of its own under the name of its place. The files on both count, and surplus copies are deleted. So do not mount a backup in a listed place unless you want it used |

@@ -30,3 +30,24 @@ Instead, a node whose last heartbeat failed keeps its reports back until one suc
 The second figure is above the 460% that the arithmetic gives, and the cause was not found. The key `load` still runs from 0 to 1, and the excess is in `overload`.
 The buffer's load was first rescaled in the dispatcher, so that 100% is where prescales begin. The page then showed 26% of headroom a quarter of a second before them, because loads are medians over 4 s.
 So the monitor takes the buffer's present level from the ledger.
+
+## The rules of the estimate
+
+This detail comes from [the manual](../docs/control-room.md), which keeps what a user must know.
+
+Masked events are still judged and saved, but lines that need the masked boards miss them. Kestrel cannot know how much physics that costs, so it counts
+them all. A fill that has a board masked throughout is therefore 0% recorded and 100% masked. Prescaled and unexamined events cost only some streams,
+so they are listed by stream and do not lower the share. While one of a stream's lines is off, all that stream's unexamined events are counted in
+`unexamined_lines_off`. The exception is a line that looks at only a sample of events. While prescales act early, what it misses is counted in `unexamined`.
+
+A row is **exact** once the fill has ended and all its blocks have closed. Every figure is then counted from the recorded decisions.
+Until then it is **estimated**, because the open blocks are counted from the nodes' reports:
+
+- Dead time can lag, and the drops of a slice that is built twice count twice.
+- A change of control's leader can miss about a second of reports. Nodes keep their further reports until control is back.
+- A silent readout's loss cannot be counted until its events are built. Meanwhile it is worked out from the beam's rate and the size of the ring, and is
+  shown as "not yet counted". The true count replaces it, and is smaller if a feeder sends the events again.
+- If the fill ended before its feeders had reached the stop, nobody knows how many collisions came in between. They are worked out from the fill's mean rate,
+  and shown in the same way. The row stays estimated unless the feeders come back and fill that time in the tail. Such a tail counts in the row, with its losses.
+
+A fill that `f2fe9f4` or an earlier version took has no count of masked events. They are worked out from the IDs that its masks covered.

@@ -42,3 +42,21 @@ The second cost turned out to be too high. A pause of 1.3 s gave the place to an
 A loan is undone if the old machine is back within 30 s, or if the other readouts take beam for 2 s and the spare gets nothing. Unlike the old trial, this never touches a spare that an operator started after the failure, or one that has ever had a fragment. On real processes, a readout that was paused until its uncabled spare took over now loses no event (`TestASpareWithNoCablesGivesThePlaceBackUnderBeam`).
 
 My first version took every spare that control had once refused for one that stood by. An existing test caught it: a spare that is started within a second of the failure is refused once too.
+
+## When a holder counts as gone, and when a borrowed place goes back
+
+This detail comes from [the manual](../docs/spare-readouts.md), which keeps what a user must know.
+
+A spare may also run beforehand. It then *stands by*: `kestrel status` lists it, and it takes the place once the holder is gone. That saves events only if the boards' data can really reach the spare, by a second cable or by a feeder that knows both addresses. The holder counts as gone when both of these hold:
+
+- Control has heard the spare, and not the holder, for half of `readout_buffer` and a heartbeat, and for at least 1.25 s. So neither a short restart nor a cut of control moves a place.
+- During a fill, the dispatcher is waiting for the readout or building without it. Between fills, no farm node has a connection to the readout, or 20 s have passed. If control hears neither the dispatcher nor the farm, it also waits 20 s. This condition does not apply to a readout that is masked or recorded as absent.
+
+A spare gets no place if its site file gives it other boards than the open fill needs, or between fills if that file has any other cabling than control's. The alarm `node_mismatch` names it, and `node move` refuses it too.
+
+A spare that stands by does not take the place while the holder is [drained](../docs/maintenance.md) and no fill needs its boards, unless a TCP feeder has connected to the spare.
+
+Control cannot see cables, so a spare that stood by only *borrows* the place at first. It keeps the place for good once it has received a fragment, a TCP feeder has connected to it, or you have confirmed it with `kestrel node move readout-1 --to spare0.example`. Until then, the old machine gets the place back in two cases:
+
+- It is heard again within 30 s, which is too soon for anyone to have moved the cables.
+- It is running, and the other readouts have taken beam for 2 s while the spare has received nothing.

@@ -88,3 +88,17 @@ Seeds 2743 and 29677 held a site that had lost one rack. A store in another rack
 The dropped script is back as `a-recovery-never-gives-up-two-racks`, with the tester's excuse, which its author did not review. The excuse applies only to results and archives that the stores had when `--lose-data` was given. The ledger keeps those on purpose, since a lost commit may have counted them. The review narrowed it to the calls that find the ledger stale, since a repeat of the command would have excused later files too.
 
 Seed 2316 of the drawn schedules later reached `--lose-data` too, and failed because the ledger kept five such results. The same excuse now covers drawn schedules. A [second reader](checks/changed-tests.md) narrowed it for both: the ledger must also have a break on record, and must have reported that it keeps that very file.
+
+## What comes back after a recovery, in full
+
+This detail comes from [the manual](../docs/multiple-faults.md), which keeps what a user must know.
+
+`--lose-data` [cannot be undone](../docs/promises.md). A run that it goes on without is *lost*. If stores return with a mirror that has it, control takes the run back by itself, with its payloads, its releases and any hold, and `history` says so. A run that had not drained is taken back once the disks of all racks but one have returned. The disks that the recovery went on with count for that only if they were off in the lost time. If no more disks will return, give `recover --lose-data` again, and the run comes back [on hold](../docs/multiple-faults.md). A run that was lost under beam ends with its last block whose end is known, and a late run gets the rest. If the recovery knew the start of a fill, the closed blocks of the rest come back, unless they had been freed. After `upgrade finish`, so do the results in blocks that were still open. Their events go to the run that now has their IDs, or else to a late run. So bring the stores back before you recover, if you can. If the returning disks replace those that the recovery went on with, change one rack at a time, and run `scrub` after each.
+`run list` shows such a run as `lost`, the alarm `run_lost` announces it, and commands that read it fail. Its files stay on the stores, and readouts drop what they still hold of it. Nodes remember only their newest run, and numbers may have gaps. So the numbers before a lost run that no node names are not listed as runs. The alarm and `history` give their range.
+
+A run's number is never used twice. Silent stores may know of runs that the ledger does not, so if `--lose-data` or `run start --new-site` goes on without them, the numbers skip ahead. They also skip if `recover` goes on without a fill that a readout knows, or if `recover` or a new leader of control finds that stores in two racks have lost their disks, which may have had the only record of a run. If you choose your runs' numbers yourself, that second kind of skip is put off: give the next run a number that you know to be unused, and the numbers go on from there. If those disks return with later records, `ledger_stale` is raised again.
+The next run is then numbered with the seconds since the start of 2026, such as 32173800, and later runs count on from there. `history` records the skip. Check control's clock before you give either command,
+and let scripts take a run's number from `run start --json`. Your experiment's run control can also [choose the numbers](../docs/run-control.md).
+
+A control node whose database is damaged copies a sound one by itself. If control has started on empty folders by mistake, put the real ones back, in any order.
+Control nodes that start on empty folders *found* a new group, and a node never overwrites a folder that belongs to another founding. The node waits until the stores have confirmed the other nodes' ledger, and then moves its own folder to `etcd.aside-DATE`, which you may remove. A folder from before a recovery is set aside in the same way.

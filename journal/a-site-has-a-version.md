@@ -56,3 +56,11 @@ Nothing was run at a high rate or on many machines.
 - The check of a caller's versions let through operators' scripts by naming their kind of access. A calibration job's script, whose kind of access was added at the same time, would have been refused. The test now goes through every call.
 - A refused node's one heartbeat made it count as running. A service manager restarts such a node without end, so `node resume` took it to be back. This showed when the manual's steps were run with the wrong program.
 - `kestrel up` writes a local site's file afresh, with every key. A later program's new keys would keep the old one from starting, so the site file's keys are in the recorded list too.
+
+## A node with the wrong program, while control is down
+
+This detail comes from [the manual](../docs/upgrading.md), which keeps what a user must know.
+
+This holds while control is down too. Every node notes the site's version in its folder, as a file named `site-version-…`, and an older program does not start on such a folder. A node that was away has no such note, and so runs until it hears from control, but the readouts and farm nodes refuse its connections. Do not remove the note in order to go back: the stores may already hold files that the old program cannot read.
+
+If control's disks are lost during an upgrade, `kestrel recover` restores the site's version with the rest of the ledger.

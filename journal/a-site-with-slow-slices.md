@@ -84,6 +84,8 @@ Without each of twelve others, a test failed or the model did worse. The rest gu
 
 ## Still open
 
+This was the state at the time. [A later entry](a-limit-that-confirms-itself.md) has the present one.
+
 - A readout that falls to 15% of the beam while writes are slow has 2.5 s of work in its queue before anything can show it. Grants cannot be taken back, and that would be the cure. Half of a farm that parks slowly also loses beam at first. Both are in [`openbugs_test.go`](../internal/dispatch/openbugs_test.go).
 - A machine that delivers half of the beam for 0.7 s takes this site's residence to about 1 s, whatever the planner does.
 - With a retransmission timeout of 200 ms, losing 1% of the packets still has a readout fetched last in some seeds.

@@ -94,3 +94,12 @@ Each of these variants ran once, for 8 s at 153,000 events/s. They were settings
 | Stores in memory | 4.4 | 47 |
 
 `kestrel plan` therefore counts only four fifths of [a shared machine's](planning-one-machine.md) cores.
+
+## The rules as built
+
+This detail comes from [the manual](../docs/storage.md), which keeps what a user must know.
+
+A store syncs each open segment at most once in 20 ms. Parcels that have queued meanwhile share the next sync, up to 2 MiB. Two more things relieve a disk that falls behind:
+
+- A builder that has 2 MiB of parked events waiting for the stores packs its parked events to 70% of their size, for the next 5 s.
+- While a store's syncs take over 20 ms, it puts off deleting the buffer segments that stage two has finished with. It keeps each for at most 15 s, and only while its buffer is under a fifth full. Those segments still count towards the buffer's fill.

@@ -35,3 +35,19 @@ particular length. One that tries many lengths reads back wrong values, again wi
 
 The other algorithms were not tried, as they go through the same buffer. A third more bytes is a fair price for files that read back.
 `examples/dimuon-mass/dimuon_mass.py` compares every column between uproot and pyarrow.
+
+## What the audit checks
+
+This detail comes from [the manual](../docs/physicists.md), which keeps what a user must know.
+
+`kestrel audit` checks [the promises](../docs/promises.md) against what is on the stores' disks. It fails unless all of the following hold:
+
+- The blocks cover the run's IDs with no gap or overlap. Each block has verdicts on exactly its own IDs, and the ledger's counts match those verdicts.
+- The stores hold every event that was to be kept, and no other. Each is intact on two racks, its fragments have one beam time, and judging it again gives its recorded outcome.
+- Each [summary](../docs/summaries.md) is on two racks once, with its streams' tables and boards, and each whole share has exactly its events. The values of a summary can be checked only if its event is saved too, or can be made again from a seed.
+- Quarantine is within its budget, and no prescale has touched a protected stream.
+- Every block with dead time is shown as `damaged`.
+
+If the beam came from the synthetic detector, the audit also makes the events again from the scenario's seed. It compares their bytes with the saved ones. It judges again all the events that passed stage one, and 1 in 100 of the others. It also expects the `incomplete` and `debug` events to be exactly those that the scenario injected.
+
+There is one allowance. An event may lack all the boards of a readout that `run list --json` names under `absent`, or under `lacking`, which lists the readouts that have reported a loss. The first versions of Kestrel did not record `lacking`, so their runs may need `--readout-lost`.

@@ -65,3 +65,26 @@ All runs were on two cores, with no spill and the default times. None had dead t
 | Sound boards, while farm nodes and the dispatcher were killed, paused, cut off and slowed | No mask | |
 
 No run was made at production's size. There, control places a mask about a second further ahead of the beam. That delays the unmask and the mask of a board that is out of step, but not the relief from a dead board.
+
+## The conditions in full
+
+This detail comes from [the manual](../docs/automatic-masks.md), which keeps what a user must know.
+
+- **One builder cannot cause a mask.** At least two farm nodes must have found the board sick, and a single slice in which any builder finds it sound starts the time again. Only a site with one farm node takes that node's word.
+- **A gap in the beam cannot cause a mask.** Only time in which events are built counts. Each slice counts for 150 ms at most, so below about seven events a second all the policy's times stretch.
+- **A backlog cannot cause a mask.** The sick slices must be the newest, and at most half of `readout_buffer` behind the beam. A farm that is short never gets that close, so unless it is catching up, the distance is measured from the oldest event in the readouts' memory.
+
+- The readout has been silent for the time `after`.
+- Waiting longer would lose events. That is so when the memory or the spill of another readout is about 70% full, and never before about 63% of `readout_buffer` has passed, unless the memory runs out sooner. With no spill, a memory must be half full, which takes 1.3 s at the full rate with the default buffer, and longer at a lower rate. With a large spill it can take minutes.
+- No builder gets anything from the readout. A readout that only control or the dispatcher cannot reach is not masked.
+- None of its boards is listed under `never`, and `at_most` has room for all of them.
+
+A readout that answers, but whose feeder has stopped sending marks, is masked once the site has given up waiting for it. The events that were waiting are then incomplete. A readout whose feeder has sent `end` while the others go on is masked after the time `after`, unless a new feeder has [gone on from there](../docs/formats/board-protocol.md). If all feeders stop together, nothing is masked.
+
+A fill can start while a readout is dead, if the readout has been silent for 20 s and the policy may mask it. If no builder is connected to the readout, `run start` has the policy mask it first, once nothing else stands in the way of the start. Otherwise the mask follows under beam, by the rules above.
+
+| Fault | Effect on the policy |
+|---|---|
+| Control's leader changes | The new leader knows the policy's masks and waits, and the evidence is kept. A mask that is due during the election comes a few seconds late |
+| The dispatcher changes | The times `after` and `unmask_after` start again |
+| Control is down, or only one rack has stores | No mask changes. Events that lack a board are incomplete, and quarantine keeps those that the menu selects |

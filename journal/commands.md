@@ -125,3 +125,9 @@ The comparison found, in one schedule of 3,000, that a readout which was masked 
 Schedules in which the commands undo the operator's mask of a lost readout are not compared, since that rightly costs events. The IDs past the first readout's end count unless the stop could not have waited:
 a readout was masked or skipped, the only readout was halted, or one was halted in a schedule with a cut or a second halted readout.
 The comparison is weak where faults alone lose much, and by chance: a planted bug that gives up on any stuck readout after a change of menu was first caught at seed 1428.
+
+## When a mask's command returns
+
+This detail comes from [the manual](../docs/operations.md), which keeps what a user must know.
+
+The command returns once the beam has reached that ID, which takes about a second. If the rate falls, so that the ID is still ahead after 2.5 s, control brings the change forward to the beam's present ID, and `history` says `mask advanced`. The command does not wait for feeders that lag or for a new leader, so in those cases `run list` can show an earlier ID than the answer did.

@@ -47,3 +47,29 @@ Heap profiles put a payload's own cost at about 5 KB, whatever the menu's size, 
 A payload a minute for 200 days would thus take 1.4 GB of heap. Removing that needs those records to be filed on the stores as blocks' are, with their repair. That was not attempted.
 
 Stored menus grow in the same way (H8). In heap profiles of 60 switches of a menu of 1,000 lines, the two parts that grew were each menu's text and its encoded record, at about 0.2 MB each. Compressing them would only slow the growth, so they too would have to be filed. `TestOpenBugMenusThatAreOutOfUseStayInMemory` shows it.
+
+## The rarer rules of payloads
+
+This detail comes from [the manual](../docs/calibrating.md), which keeps what a user must know.
+
+A block's *previous payload* is the one that was given for the nearest earlier block, in the same run or an earlier one. If there is none, it is the default. Only blocks that exist count, so a payload for blocks that its run never reached is not passed on. A payload for the rest of a run is passed on even if it came too late for the run's last block.
+
+The payload is tried beside the other payloads of its first open block. If that block still waits for another condition, either the fallback or the default may stand in for that one.
+
+A block can have events of two menus, after a move or a switch that began late. If either menu waits, so does the block. If the other menu has decided some of it already, the block keeps that payload, whatever `fallback` says, and the events of the menu that waits are marked as having fallen back.
+
+| If | Then |
+|---|---|
+| A start with `--number` would pass over a number that is held, or that has a payload | It is refused, unless the new run is held too, or has its own payload of that condition. |
+| Control opens a run by itself, for a fill's tail or for late results | That run passes over the numbers that these commands have named, and the commands go to the numbers after it. For example, with a payload for run 8, the tail of run 7 becomes run 9, and run 10 gets the payload. `kestrel history` records this as `run renumbered`. |
+| A recovery skips such a number | The commands move along by the length of the skip, which `kestrel history` records in the same way. |
+
+`run start` and `menu switch` try the menu with the payloads that stage two would get with no further command. Those are the coming block's own or previous payloads, and the fallback of any condition that has `fallback_after`. If the new release refuses one of them, the command fails and changes nothing. There are two ways to go on:
+
+- **Between fills,** put payloads in the new format for the coming run, all in one command, and start it again. A payload for a run that has not begun is accepted if the menu in force can use it, or else the newest stored menu that reads it. The refused start has stored your menu.
+
+When there is a new payload, the farm first sets it up while the old one goes on judging. Stage one then changes at a block's boundary, as it does for a new menu. That is a few seconds after the command, or after the start of the payload's range if that is later. Stage one changes at most every 5 s, and skips a payload that has been replaced meanwhile. `kestrel history` records each change as `conditions switch`. A new fill has its payloads from the first block.
+
+Stage two runs stage one again with the payloads that stage one really had. If both stages read a condition, stage two's requirements see its own payload.
+
+If every farm node refuses the previous payload, as after a change of its format, a block waits for one of its own, whatever its menu says. Only a full buffer then makes it fall back, and to the default. The block keeps its other payloads. The same happens if a block's algorithm refuses the payload that the block was given, as it can if that was tried before its run began. One case is exempt: if an algorithm refuses a payload that an earlier run was given after the block's run had begun, the block goes on with what it had before.

@@ -65,6 +65,35 @@ The generator was also played straight into the watcher, at 50 samples a second.
 
 Another 16 seeds made a fifth of the boards hot, to see if boards of one kind stay alike. None raised an alarm in two minutes.
 
+## Faults that were learnt as usual
+
+Three kinds of fault became usual without a word. Each has a test that failed first.
+
+**A fault that only the longer windows can show was learnt from the shortest before those had judged it.** I had taken the board of the failing test for one with a hit every few seconds. It has 25 a second. But its amplitudes span two octaves, so a halved gain moves only 53% of its entries past the slack, and 4 s of them fall just short of the threshold. By the time a window of 32 s was full, a third of the usual counts were faulty.
+
+| Option | Outcome |
+|---|---|
+| Compare it with its likes for ever | Not built. Its sound amplitudes are broad and theirs are narrow, and a third of its entries already lie outside theirs |
+| Learn nothing from a window that is beyond the tolerance, significant or not | Not built. A board that begins with its likes' counts, or with a burst, would never learn its own |
+| Also compare the longer windows with each row's first counts, and go back to those at the first difference | It lost one fault that had been found, since 200 entries prove less than 850 of which most are sound |
+| **The same, but take the stronger verdict, and go back only once there is a finding** | Chosen |
+
+Sixty new seeds were played into the watcher, with 16 to 480 boards and up to a tenth of the events busy in trains of up to 2 s. Each had 15 healthy minutes, and no form raised an alarm in any. Each then had an inner muon board's gain halved in second 41, 100 or 180, and was watched until second 1,100.
+
+| | Named within 37 s | Within 109 s | Later | Not named |
+|---|---|---|---|---|
+| Before | 52 | 1 | 2 | 5 |
+| Going back at the first difference | 52 | 4 | 1 | 3 |
+| Chosen | 52 | 4 | 2 | 2 |
+
+The two that are left were halved in second 41, on a board of a detector of 480 that has about three entries a second. Its first 200 are then partly faulty.
+
+**A board that failed as the luminosity rose was learnt with the new luminosity.** The band for the luminosity must reach back to "no change", for boards that have only noise, and so it also covers a board that halves while the others double. Learning each board's response to the luminosity was rejected on paper: noise plus collisions is no power law, and a wrong fit names sound boards. Instead the counts of earlier luminosities are kept, 20% apart and up to 128 KB for each histogram, and the nearest are taken up again. In the test the luminosity decays to half, and the next fill begins within 10% of the last one's peak. The halved board is named within 21 s. The generator cannot vary the occupancy, so this has been tried only on made-up counts.
+
+Two cases stay, because no rule on these counts can decide them. A board that stays as it was while the others double for the first time gives exactly the counts of a sound board that has only noise. And an eighth of the boards that fall to 40% with the luminosity give exactly the counts of a crate that fails. The input rate could tell the second pair apart, but a failing crate can lower that too, and a false alarm costs less than a hidden fault.
+
+**A crew that acknowledged a fault made it usual in the next run.** Acknowledging is what one does with every alarm, so the manual's warning was no guard. It now takes `acknowledge --usual`. The price is that a fault which is left standing keeps its histogram from learning a new luminosity. A board whose gain was meant [was still named in every run](checks/the-manual.md#three-parts-that-had-just-changed), until the watcher recorded it as apart from its kind.
+
 ## What it cannot see
 
 - A change in size or occupancy that over a quarter of the boards share. That is taken for the luminosity.

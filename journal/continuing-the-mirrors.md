@@ -58,3 +58,11 @@ These are three alternating runs of `BenchmarkControl -speed 2 -measure 30s`, ea
 Neither version closed two blocks a second in those first 30 s, although every lane held a lease. We guess that the lanes were busy
 with hedges from the idle start. One run of 65 s did 228 tasks a second of the 240 needed, and the successive peaks of open blocks were
 77, 82, 84 and 85. So the lag levels off, but that run was too short to show it flat. The model's lanes can do only 258 tasks a second.
+
+## A change of leader
+
+This detail comes from [the manual](../docs/architecture.md), which keeps what a user must know.
+
+- A new leader continues the same mirrors. The records of closed blocks and of [a long backlog](../docs/backlog.md) are filed on the stores, so a change of leader takes seconds however much the site holds.
+  - A control node checks its database against a checksum of the records before it uses the database, or lets another node copy it.
+  - The leader hands its office to a follower if only that follower can be reached by an unmasked readout, by a store, or by half of the live farm.

@@ -70,3 +70,11 @@ in random order, and killed some again as they started. None of 15,041 commits w
 - A lost disk also forgets votes. The copy marks the vote in the barrier's term as spent, and with three members the barrier
   shows that nobody is in a later one. With five, a candidate in a later term could hold a forgotten vote, if it stayed frozen for
   the whole rejoin and then collected another delayed one. That case turned out to be closed by the barrier, and [another was not](bugs/a-forgotten-vote.md).
+
+## Slow disks, and two machines under one name
+
+This detail comes from [the manual](../docs/control-quorum.md), which keeps what a user must know.
+
+A control node whose disk is full, or has taken no write for 5 s, counts as one that does not answer. A leader hands over if its disk hangs, or if it usually takes 50 ms for a write and another node's is four times as quick.
+
+Only one machine at a time takes part under a control node's name. If a machine that was replaced boots again, the one in the other nodes' site files takes part, and `node_mismatch` names the other.

@@ -41,3 +41,20 @@ I first ranked a segment that waits for a drained store as less endangered than 
 The first example in the manual was `drain`, `ssh reboot`, `resume`. But `reboot` returns while the nodes still run, so `resume` would end the drain just before it was needed. That is why `resume` has `--restarted`.
 
 A rack's drain at first excused every store in it, and so would have paused the repair of a disk that was already dead.
+
+## What each role does, and whom control counts on
+
+This detail comes from [the manual](../docs/maintenance.md), which keeps what a user must know.
+
+| Node | Before `drain` returns | While the drain lasts |
+|---|---|---|
+| Farm | It takes no more slices. It finishes its stage-two tasks, or after 10 s gives them up. If it hosts the dispatcher, another node takes that over | It gets no work |
+| Store | Builders move to other stores. Its open segments are sealed and put on record | It gets no new events, and can still be read. Repair does not replace its copies while it is down, and it is not written off |
+| Control | If it leads, another control node takes over | It still votes, and hands the lead on if it is elected |
+| Mover | Nothing. It is always ok to stop, since a [transfer](../docs/transfer.md) goes on from where it was | It hands its turn to another mover at once |
+
+Blocks that complete while a whole rack of three is down get their [third copy](../docs/storage.md) when the rack returns. Likewise a store gets its copy of any [page](../docs/backlog.md) that it missed. Nothing else is copied.
+
+Repair does not wait for a drained store that comes back with a disk that is missing, failing, empty or old. Nor does it wait for a store that was silent already when you drained its machine or rack, and `resume` does not wait for such a node. But if a machine has crashed and you know that it will be back, you can drain just that machine, and repair then stops replacing its copies.
+
+Nodes that are drained count as stopped already. A node that is down is ok to stop, but one that control merely cannot hear is refused if the beam depends on it. A farm that is wholly dead is known to be so after about 10 s. Control relies only on nodes that it has heard since you asked, so a machine that died a moment ago is not counted on. Nor is a farm node that is not ready, reaches only one rack or cannot run the menu, or a store that no farm node reaches. No farm node is ready while the beam waits for a readout or the buffer is full, so none that runs can be drained then. One can be retired if another waits for nothing else.

@@ -34,3 +34,17 @@ Switching off at the first failure would lose a whole line for one odd event, wh
 ## Leases
 
 A lease is lost when its progress has stood for 4 s, and that doubles with each stall, so a task that is only slow still ends. Progress is events read, parcels written and any CPU time used by the children. Counting only judged events would have taken leases from a node that was waiting out a hang. Stopped children turned out to need no lease: the pool sees them in half a second and replaces them, which mends stage one too.
+
+## Which failures count
+
+This detail comes from [the manual](../docs/menus.md), which keeps what a user must know.
+
+| What the algorithm does | When that counts as a failure |
+|---|---|
+| Runs out of steps or candidates | At once |
+| Panics, or calls `kestrel_fail` | After doing so in a fresh worker on two farm nodes, or twice on one as below. The event waits as `suspect` meanwhile |
+| Exits, crashes, throws an exception, writes to the event, or reaches the [time limit](../docs/menus.md) | After doing so alone on two farm nodes. Twice on one node is enough if no other node can run the menu, or if for 30 s all other nodes have been silent or have failed every task |
+
+If an algorithm keeps failing, control switches its low-priority and `switchable` lines off, as a recorded menu change. That happens after 10 panics within about 20 s, if they affect at least 1 event in 500. It also happens after two crashes or hangs for each farm node. Only failures with the code and [payloads](../docs/calibrating.md) that would judge the coming block count, so an older run's bad payload switches nothing off. Other protected lines stay on until an operator gives `kestrel menu off`.
+
+Events that are merely slow do not count towards this, and nor do failures on events that are incomplete or only partly built. Suspects can arrive faster than they are tried, so stage one tries a few at once, and control estimates the rest from the share that fail. Until some trial has shown an event to be harmless, every crash counts. The failures of one farm node never switch a line off while another node is alive. The alarm `node_fails_alone` names such a node.

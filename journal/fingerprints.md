@@ -23,3 +23,11 @@ If some events were fatal, the text lists the others under `NAME events`, and on
 ## Asking the farm
 
 We first meant each heartbeat to list the node's algorithms. But a fingerprint depends on the menu's calibration and on the versions of what the algorithm needs, and a list says nothing of a menu key that an older program cannot read. So control asks nodes to try the menu itself. Until a node has answered, the answer of another with that executable holds for it.
+
+## Menus that were stored before releases
+
+This detail comes from [the manual](../docs/upgrading.md), which keeps what a user must know.
+
+Kestrel `f2fe9f4` and earlier stored every menu in that way. If such a menu uses your own algorithms, it runs only in a program that registers them, with their model files in place and with no confinement. Its fingerprints also cover the algorithms' examples, and are checked again whenever a worker starts. The program may drop algorithms that no line uses, and an algorithm may gain a constant whose default changes no row.
+
+Those versions stored no fingerprints under `stage2_calibration`. On a site with its own boards, control adds them when such a menu next comes into force, and its version stays the same.

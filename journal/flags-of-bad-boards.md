@@ -49,3 +49,17 @@ The lag of a destination was counted from the run's last block. So a flag on las
 Control commits the fill's record once more for each block, and at most four times a second. A farm node's heartbeat has one or two more small records. A sparse detector's lists of unchanged boards are sent twice, once for the alarm. None of that has been measured with thousands of farm nodes.
 
 Up to 2 s of beam without samples is vouched for by the samples on either side, so that the death of a farm node costs no block. A board that no sampled event has fetched, in a block built in two steps, is judged only by the blocks around it.
+
+## How flags reach copies, and when blocks are checked
+
+This detail comes from [the manual](../docs/physicists.md), which keeps what a user must know.
+
+- **`unchecked`.** Nothing shows that the boards were live. The newest blocks of a run in progress have this flaw for a few seconds, or for up to 30 s while a quiet board is in doubt. A block keeps it if the samples of over 2 s of beam were lost, for example because the farm restarted while control was down. Once a run has drained, `lumi`, `transfer` and `run stop --drain` wait up to 20 s for the check to finish. `blocks` shows the flags as they stand.
+
+- `--good` takes back every operator's flag of those boards in those blocks. The flags of stuck boards stay, unless you add `--overrule`. That takes back only the flags that stand, so a board that is still stuck goes on being flagged.
+
+| The copy | Gets the flags |
+|---|---|
+| At one of the site's own destinations | From the movers, within seconds. `kestrel transfer status` counts the run as waiting until then. A bucket that has [let the run expire](../docs/transfer.md) gets all of it again, unless `from_run` is past it |
+| Where an operator has freed the run | From `block flag` itself. If it cannot write there, it fails although the site has the flags; repeat it on a machine that can |
+| Any other | When you repeat its `kestrel transfer`, which also works for a freed run |

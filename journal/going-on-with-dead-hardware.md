@@ -43,3 +43,19 @@ The same test showed a write-off after 17 s where 10 s was due. A store whose di
 ## What still needs a person
 
 After a power cut during a fill, a disk that does not return is not written off. Every other store has restarted too, and a restarted store may have an old disk, so the dead one may hold the only copy of a result. [The runbooks](../docs/runbooks.md) have this case and the others.
+
+## The conditions of a start and of a write-off
+
+This detail comes from [the manual](../docs/dead-hardware.md), which keeps what a user must know.
+
+A share is taken of the nodes in the site file, less those that an operator has retired or recorded as absent. A drained node does not count as ready, and nor does one that has just died. Unless you give `--partial`, nor does a store that no farm node reaches, or a farm node that reaches only one rack.
+
+Control never gives up data in this way. It writes a store off only when all of these hold:
+
+- Every stored file, including the backlog in pages, is on two racks without the store.
+- The other stores have offered all that they held when the store died. So any result that the store had taken, and not yet reported, has been found and copied again.
+- No farm node can still be writing to the store. Each one either tells control where it writes, or is not heard by the dispatcher either.
+- If some data has been destroyed, the store holds no duplicate result that control has kept in its place.
+- The store is not drained, and stores in two racks are left.
+
+After a power cut, any store may have come back with an old disk, so one that stays silent may have a last copy. Control writes it off only if no ID is missing. If the fill ended with the cut, control first waits for the whole of `write_off_after`.

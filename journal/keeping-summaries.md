@@ -74,7 +74,7 @@ A last round ran on three cores of the idle machine. It made four changes togeth
 | With zstd's fastest level, three runs | | 579,000 to 657,000 | 122 |
 | With Snappy, one run | | 684,000 | 157 |
 
-So ROOT meets the aim of a million rows a second, and **Parquet does not** on three cores. More cores were not tried. We guessed that measured values shrink as little at one level as at another, and that was wrong: the fastest level gains a tenth in speed for files a third larger, so the default stays. Even Snappy is far from the aim, because the library takes each value as an object of 24 bytes, and each list as a row of its own. Reaching it would take writing the pages ourselves, as is done for ROOT's baskets.
+So ROOT meets the aim of a million rows a second, and **Parquet does not** on three cores. It does on eight: a later build gave 1,239,000 to 1,280,000 there and 567,000 to 571,000 on three, in three runs each on an idle EPYC. We guessed that measured values shrink as little at one level as at another, and that was wrong: the fastest level gains a tenth in speed for files a third larger, so the default stays. Even Snappy is far from the aim, because the library takes each value as an object of 24 bytes, and each list as a row of its own. Reaching it would take writing the pages ourselves, as is done for ROOT's baskets.
 
 ## A general compressor
 
@@ -87,3 +87,19 @@ zstd was tried once, on one core, on one store's archives of `heavy-output.yaml`
 | Summaries, a MiB at a time | 52%, 191 | 44%, 124 |
 
 Packing takes the same archives' events to 70% at over ten times the speed, so zstd has nothing to offer for this detector's hits. Summaries shrink only in bundles, in which one bad record would cost thousands of events. A real detector with sparser payloads may differ.
+
+## What each reader says of summaries
+
+This detail comes from [the manual](../docs/summaries.md), which keeps what a user must know.
+
+If a run's menus differ in what the stream keeps, its files have the columns of all of them, except for `ALGORITHM_fired_LINE`. A row has no candidates in a table that its own `menu` does not keep.
+
+`kestrel export --stream quarantine` has rows for both its whole events and its summaries, in ROOT or Parquet. In a row with `summary_only`, `failed_ALGORITHM` is set for each table that the summary does not have. `kept_boards` is as above.
+
+| Command | What it says of summaries |
+|---|---|
+| `events --summaries` | It reads every copy of each. It gives `id`, `streams`, `lines`, the rows of each of the `tables`, `failed_tables`, `kept_boards`, `masked_boards`, `whole`, `bytes`, `sha256` and `stores`. The hash is of [the summary](../docs/formats/segment.md) followed by the kept fragments. With `--quarantine`, it lists the summaries of incomplete events |
+| `decisions` | `summaries` names the streams that keep one. `streams` names only those that saved the event whole |
+| `status`, the control room | The stream's rate is that of its summaries |
+| `blocks --json`, `run list --json` | `summaries` counts the events that have one, and `stream_summaries` counts them by stream. `saved`, `streams` and `lines` count only whole events |
+| `replay` | It judges the saved events again, and counts the others as `not_replayable` |

@@ -35,3 +35,11 @@ A readout's place says which boards it serves, and a control node's is part of t
 `TestStoresKeepTheirNumbersWhenTheSiteFileChanges` takes out a retired store, then empties one machine and adds another, then exchanges two disks and empties control's. The run reads the same after each step.
 
 Racks that the file leaves to take turns still shift with the entries. The ledger then copies what has come to lie in one rack.
+
+## Entries that shift, and when a store can be retired
+
+This detail comes from [the manual](../docs/deployment.md), which keeps what a user must know.
+
+`kestrel ROLE --site site.yaml --index 7` runs a single node. Taking an entry out of the file shifts the numbers of the later ones. So if a farm node or store is given a number that belongs to another machine, or to a running neighbour, it runs as an unused entry of its own machine.
+
+A store's retirement is refused unless other stores in two racks, not counting drained ones, can still take writes. It is also refused for a store that is written off, and during a fill for the last farm node or the last two racks that are known to work. A silent store can be retired only between fills, and only if it holds no segment and no data is destroyed.

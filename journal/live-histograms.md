@@ -7,14 +7,16 @@ Rule 35 of the design bounds any cure: no histogram may change a decision or a m
 
 ## Declarations travel apart from the menu
 
-Every cache of menus is keyed by version, and the ledger keeps the first text of each. So an edit that changes only histograms would have been "nothing to do". The options were weighed by reading, and only the last was built.
+Every cache of menus is keyed by version, and the ledger keeps the first text of each. So an edit that changes only histograms would have been "nothing to do". The options were weighed by reading, and only the third and the last were built.
 
 | Option | Why not |
 |---|---|
 | Make histograms part of the version | Adding a plot would split a run's decisions, and need a move of the backlog |
 | Replace the stored text | Every cache on the readouts, the farm and the destinations would need an edition. A version with a line off would keep the old text |
 | One set for the whole site | A backlog under the last menu would lose its histograms at a switch |
-| A record beside the ledger, for each menu with all its lines on | Chosen. If the record is lost with control's disks, the stored text counts again |
+| A record beside the ledger, written when a file is stored | Built first. A command stores its file before it can be refused, so a refused switch changed the histograms. And `recover` reverted every edit |
+| The same, with the file stored once more after the command | The two steps can be parted by a fault, and a run's first events would miss its histograms |
+| A record in the ledger, for each menu with all its lines on | Chosen. Storing a file returns its histograms. The start, switch or move brings them back, and writes the record in its own commit |
 
 The record is the menu cut down to its releases, constants and `histograms`. That text parses to a menu with no lines, which is just what is needed to compute the tables.
 A stored menu's histograms are never read when it is parsed for judging, so they cannot make it unrunnable. In a new menu they are read by a copy of the parser, and their errors count only after the release has been chosen. Otherwise a histogram's algorithm could have chosen the release, and so the version.
@@ -49,3 +51,17 @@ The fills' own totals agree, but say less: 18.8 to 19.5 s in five fills with his
 Control's leader took 0.59 cores for 2,000 nodes with all 34,626 cells full, when each count carried the gap before it. Marking only the empty stretches cut a report from 106 to 72 KB, and with a tighter decoder the cost is 0.40. Real reports are sparser.
 
 The ROOT file was read with uproot, and the JSON with hist 2.9.1 and boost-histogram 1.6.1. A run's histogram of the J/ψ line equalled NumPy's of the exported events.
+
+## Edits, plots and tables aside
+
+This detail comes from [the manual](../docs/histograms.md), which keeps what a user must know.
+
+A Go algorithm's `Spec.Plot` declares one more, in each menu that uses the algorithm. It takes the saved events in which a line ran the algorithm. Its bins are 1 wide below 32, and up to 6% wide above. The reference menu's `dimuon_mass_mev` is one.
+
+A version has the histograms of the file that was last stored under it, by `menu switch`, `run start --menu` or `stage2 move`. The farm follows within 2 s, or 15 s on the largest sites. They also apply to that menu's backlog, and while lines of it are switched off. `kestrel menu show` prints the present ones, and `kestrel history` says who edited them.
+
+Any other table is computed *aside*: from a copy of the event, in another process, at idle priority. That takes at most 1% of the workers' time, or up to 50 events a second for each, and skips the events that it has no time for. It may skip most of them, above all while a backlog drains. It also skips incomplete events, and takes no sample while [events are built in two steps](../docs/overload.md). It gets the [payloads](../docs/calibrating.md) that the event has at that moment, and the default for any other condition.
+
+An algorithm that crashes or hangs aside affects no decision, and no histogram of another table. Its own histograms lack that event, and skip the next ones for a while. A farm node's log names it, with the words "on the side".
+
+A menu without histograms adds nothing to an event's time. Each farm node only asks control whether there are any, once a second, or every 10 s on the largest sites.

@@ -21,3 +21,11 @@ Two cases were easy to miss: a suspect waits under the menu that it was last mov
 The first test of chance compared the two counts as if they were independent, and let 27 saved events fall to 9. The same events are judged twice, so only those that change sides matter: the rule is now |lost − gained| > 3 √(lost + gained). It notices ten events that all vanish, and 30 that become 15.
 
 Weighed and not built: a trial inside control, which would also cover callers of the API. Control would then read a gigabyte of events and run stage two beside the ledger.
+
+## How a move is tried
+
+This detail comes from [the manual](../docs/menus.md), which keeps what a user must know.
+
+The move is first tried for each menu that it reaches, which includes one that has only just been switched to. The sample is of that menu's parked events, and then of the other menus', since their stage one is the same. If those are few, it has the menu's saved events too, and a young run borrows from its fill's earlier runs. A second move is compared with the first. The move needs `--force` if a stream would [keep less](../docs/summaries.md) of each event, if it halves what any line saves under one of those menus, or if there is no sample yet of which either menu saves an event. If the move changes a line's cuts, code or constants, and that line is too rare for the sample to vouch for, the command names it and moves nothing. Check the change with `menu diff`, and add `--accept-rare`, which still tries the other lines. Any other halving or doubling gets a warning.
+
+Lines that are off, or go off later, do not disturb a move: their events are decided under the new menu with the same lines off. From the block where a `menu switch` begins, its menu decides both stages, even if it was in force already.

@@ -15,3 +15,13 @@ A trial made as a trigger group would work found that every list of boards had t
 | Two keys of a table share a board | The later wins; the narrower wins; an error | An error. The order of a map's keys counts nowhere else in a menu. |
 
 Nothing here is on a critical path, so nothing was timed.
+
+## What a name means in each place
+
+This detail comes from [the manual](../docs/deployment.md), which keeps what a user must know.
+
+| Where | What a name means |
+|---|---|
+| A mask, or a menu that is being stored | The part's boards at that moment. A menu is stored with their numbers, so its version covers the boards and not the name |
+| A command that reads a run, on the site or with `--from` | The part's boards when the run's fill began. On the site, a name that was added later serves too, if the detector still has as many boards. Runs record their parts from site version 3 on |
+| `menu try`, and `fill --play` | The parts of the sample, which raw files carry |

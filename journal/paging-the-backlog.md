@@ -119,3 +119,43 @@ in seven is now played again with stage two on hold, and 260 of 600 of those rea
 
 **A reader that never ends.** The store read its lists with `io.ReadAll` through a reader that returns zeros past the end of a file.
 Each restart took 2 GB, and the simulation took 60 GB.
+
+## When a page is loaded, and the all-clear
+
+This detail comes from [the manual](../docs/backlog.md), which keeps what a user must know.
+
+Control keeps ordinary records only for the oldest waiting segments, which stage two is about to judge, and for the newest.
+It moves the records of the others into *pages*. A page is a file with the records of 8,192 segments, and is written to
+twelve stores that are spread over the racks. A site with fewer stores has every page on every store. Control itself keeps
+only a summary of each page: the blocks that must wait for it, and how many of its copies each store holds.
+
+A page never changes. When one of its segments needs anything, control *loads* the page: in one commit, all its segments
+get ordinary records again and the page is deleted. Segments that must go on waiting are later written to a new page.
+
+| What happens | What control does with the pages |
+|---|---|
+| Stage two is about to run out of work | It loads the oldest page that has work for stage two. The pages of a run that was [put first](../docs/calibrating.md) come before all others |
+| Segments wait for a payload, or their run is on hold | It writes them to pages of their own, and loads no page until one of its blocks may be judged |
+| Control gets a new leader, or a store restarts | It reads none. Each store keeps a list of its segments in each page, with their records, and confirms whole pages |
+| A store has lost those lists | It reads the pages, and sends the store its lists again |
+| A page has lost all its copies | It gets the records back from the stores' lists, and the segments are judged as usual. Before `upgrade finish` it does so only if the lists have every record of the page |
+| The stores have lost their lists for that page too | It works the records out from the segments, and checks them against checksums that it has kept. Pages have those only after `upgrade finish`, and several destroyed segments can spoil the checksums of a few others. Segments that cannot be checked are kept, and their events are dead time until a disk returns with the page or a list |
+| A store has lost files, is retired, has a faulty disk, or stays silent | It loads a few pages at a time, newest first, as fast as repair makes the copies |
+| A scrub finds a damaged segment | It loads that segment's page. A scrub that finds nothing has control read no page |
+| A user reads an open block, as `decisions` and `export --parked` do | It reads the block's pages, and leaves them as they are |
+| No farm node can run the menu of many waiting segments | It writes them to pages at the end of the queue, so that stage two reaches the rest |
+
+The all-clear covers the pages that control has not read. As soon as a store stops counting, all its copies in pages count
+as `under_replicated`. A page that a store has yet to confirm counts as `unchecked`. `kestrel scrub` and `kestrel node retire`
+wait for both. While stores in two racks are silent, `data_unreachable` counts only the segments whose pages have been
+loaded, and `kestrel node absent` refuses until control has seen the rest.
+
+A store that is merely silent may be restarting. Nearly every page lists some of its segments, and so does nearly every
+*manifest*, which is the like file for closed blocks. Replacing the store's copies means writing all those files again.
+Control therefore waits before it begins, by 2 ms for each record in the pages or the manifests, and at most five minutes.
+If the store returns with all its files in that time, nothing is written again. Segments that have ordinary records are
+repaired without this wait, and so are all the segments of a store that is wiped, faulty, retired or written off.
+A [drained](../docs/maintenance.md) store is waited for until its drain ends.
+
+- **Some segments always have ordinary records:** those that are short of a copy, and the rare ones that await a comparison, a
+  salvage or the end of a doubt. So does a duplicate that turns up after its winner has been paged, until stage two has judged the winner.

@@ -41,3 +41,19 @@ Once, while an archive of over a gigabyte was being written, residence passed 1 
 Both are now synced every 2 MiB, within the throttle's budget. On the model disks, an archive of 150 MB held the beam up for 1,503 ms, and now for 33 ms. The archive takes 3.2 s in place of 1.5 s.
 
 One pair of real fills wrote an archive of about 1 GB under beam, with three stores on one real disk that other work was using too. The worst residence was 529 ms before the change and 239 ms after it, although the new run also wrote a third copy. Neither shed anything, so the original loss was not reproduced on real processes.
+
+## The rules of speed and room
+
+This detail comes from [the manual](../docs/storage.md), which keeps what a user must know.
+
+**Speed.** Each store reserves at least a quarter of its disk's speed for repair, however much stage two would like to read. Repair also takes whatever else is idle. The beam comes before both: once its writes take over 40 ms on average, repair's reserve shrinks, down to 8 MiB/s at 75 ms. A site that `kestrel plan` has sized has enough speed for the beam, stage two and repair together. On slower disks, stage two falls behind while a repair lasts.
+
+Copies and archives are written and synced 2 MiB at a time. However large a block is, the beam's writes wait behind only one such step.
+
+**Room.** Copies of parked events go *beside* the buffer, into room that each disk keeps for that. They do not count towards the buffer's fill, so they bring no prescale on. A copy takes room in the buffer only in these cases:
+
+- The store is at least five points emptier than the average, as a replaced disk is.
+- The room beside the buffer is used up, and the buffer is under 55% full.
+- The room beside the buffer is used up, and there is no beam.
+
+Control withdraws its orders to delete whenever a store restarts, falls silent or loses a copy, and then checks each file afresh. So a disk that has been read-only or away keeps what have become last copies. Stores delete nothing while they cannot reach control.

@@ -66,3 +66,13 @@ In one run at 500 events/s with three farm nodes and stage two held, a release o
 ## The queue
 
 The first queue looked at every waiting job at every event. A test with 4,596 batches of one event then did not end within three minutes, and now takes a few seconds. A job is settled only when it changes, and the search for work stops when no worker is free.
+
+## When a worker is kept, replaced or shared
+
+This detail comes from [the manual](../docs/releases.md), which keeps what a user must know.
+
+A worker is never ended to save less time than its replacement takes. If an event holds up stage one for 100 ms, the event is parked as a `suspect`, and its slice goes on with other workers. The worker that was left behind finishes the event, and then takes new ones. It keeps its slice's memory meanwhile. Once a node can spare no further slice, it gives such workers copies of their events, which costs some speed. The same holds while a Go worker calls `New` again after a panic. A crash, a hang, a Go panic or a call of `kestrel_fail` still costs a set-up, so keep those rare if your set-up is long and cannot be forked.
+
+A failure counts against an event only once a fresh worker has repeated it. If the program cannot be forked, each failure therefore costs a set-up, and its event stays parked meanwhile. When a Go program keeps panicking, the node uses copies of one fresh worker instead, unless the program has called C code, left a file open or started a goroutine. Only if the set-ups fall behind while the buffer is half full do such events [share a worker](../docs/promises.md). A worker that keeps reporting failures is replaced, since it may have leaked its memory, and failures that fresh workers do not repeat switch no line off. Every process that a worker has started ends with that worker, also if its node or command is killed.
+
+Code that sends signals, as some runtimes do, runs best on Linux 6.12 or later and with the present `kestrel.h`. Otherwise the node has to approve each signal, and another signal can interrupt that. The node then logs a warning, judges those events again, and no longer forks the program.

@@ -31,3 +31,9 @@ A confined program can still learn whether a file exists, and its size and times
 A C++ program with ONNX Runtime 1.24.2 and a model of 1 MB came to 11 files and 56 MB. In one run on two cores, sealing took 67 ms and making a verified copy took 55 ms. The copy then gave the right product of two matrices, confined and with two threads.
 
 ONNX Runtime could not read `/proc/cpuinfo`, and warned that it might be slower for that. Whether it is slower was not measured. If it is, that file should be allowed, since a program can learn as much from the `cpuid` instruction.
+
+## How libraries are found
+
+This detail comes from [the manual](../docs/releases.md), which keeps what a user must know.
+
+`release put` adds every shared library that the folder's programs and libraries are linked to, down to the C library. It finds them as `ldd` does, so set `LD_LIBRARY_PATH` if they are in an unusual place, and it prints where it found each. A library that `ldd` misses is looked for in the folder. The folder is refused if a name could mean two files: if it has two different libraries of a name that `ldd` misses, or one that differs from the library that `ldd` finds elsewhere. Put a library that you open with `dlopen` in the folder yourself. It is found by name if it lies beside a library of the folder that your program is linked to, or in a folder that `LD_LIBRARY_PATH` names under `environment`, which comes first, or in your program's run path. If Kestrel cannot keep the order in which your code would find two versions of it, the folder is refused. A symbolic link that leaves the folder is refused.

@@ -59,3 +59,15 @@ At `6bf5b62`, a reader new to the code could restate six of fifteen comments dra
 Two draws were made from the nodes' 2,679 comments of eight words or more, after the first pass. In the first, 49 of 60 could be restated. After the kinds of fault in that draw were searched for and mended, 42 of 50 could be in the second.
 Both scores are model-labelled by the comments' editor, so they are not the independent reading that the aim of nine in ten asks for, and they fall short of it.
 Package `dispatch` itself, `farm/builder` and `farm/fetch` have not had the pass.
+
+## Shortening the manual
+
+The manual had 81,800 words by `wc -w`, and the aim was 45,000. A trial by an adopter found short recipes buried in recovery cases, and two different lists of known issues.
+
+Each page was rewritten around three questions: what does a user type, what limit must they know, and what only explains the mechanism? The recipe went first, and the limits stayed. Limits and procedures that take several faults went to [one appendix](../docs/multiple-faults.md). Mechanisms went to the entries of this journal, and whatever `--help` says was cut. The simulation's details and two tables of packages went to READMEs beside their code.
+
+That left about 60,000 words, so the aim was missed. The guess that most of the length was repetition was wrong: nearly every sentence stated a distinct fact. What is left is mostly for look-up. The formats have 8,200 words, the alarms 6,000, the promises with their appendix 4,800, and the pages on speed, overload and testing 6,400. Reaching 45,000 would have meant dropping limits, keys or alarms.
+
+Two further cuts were rejected. A table of alarms would have saved only the labels, and lost the anchors that other pages link to. A shorter glossary was tried and taken back, because the code's comments use the words that it had dropped; those now have a section of their own.
+
+The changelog went from 17,100 words to 6,400. It keeps every version's steps to upgrade, and its lists of fixes are in the history.

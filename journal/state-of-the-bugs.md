@@ -4,7 +4,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 
 - *Fixed* means that the test passes now. The linked entry has any further tests, and says what was rerun on real processes.
 - *Fixed in part* means that a narrower case has an open line of its own.
-- *Open* means that [the README](../README.md#known-issues) lists the bug. Its test, if it has one, is an expected failure.
+- *Open* means that the bug was still there at `e605018`; [known issues](../docs/known-issues.md) has those that are open now. Its test, if it has one, is an expected failure.
 - *Incurable* means that the linked entry has a proof, which was checked in [one review](review-of-later-fixes.md) or [another](review-of-the-last-fixes.md).
 
 [The last checks](the-last-checks.md) says what was run on the final code.
@@ -103,7 +103,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | W11 | [Three limits on algorithms that no fix removes](bugs/what-a-time-limit-cannot-tell.md) | Fixed in part | `TestAMenuWhoseOwnCodeIsInNoReleaseEndsWithTheUpgrade` |
 | W11 | [A lesser verdict stands after old disks return in two racks](readouts-bear-witness.md) | Incurable | None |
 | W11 | A step back of all clocks is hidden by feeders that lag | **Open** | [`TestOpenBugAStepThatNoNodeSawPutsACommandInThePast`](../internal/control/ledger/clocksteps_test.go) |
-| W11 | A move reaches a coming menu untried | **Open** | [`TestOpenBugAMoveUndoesAMendThatHasParkedNothingYet`](../internal/offline/trial/latermenus_test.go) |
+| W11 | A move reaches a coming menu untried | **Open** | `TestOpenBugAMoveUndoesAMendThatHasParkedNothingYet`, which went with the later fix in 8237159b |
 | W11 | Changed code decides under a menu with no release | **Open** | [`TestOpenBugAChangeOutsideTheFingerprintGoesUnnoticed`](../internal/selection/judge/model_test.go) |
 | T1 | [A run began before its driver had attached](bugs/a-run-began-before-its-driver.md) | Fixed | `TestABoardProgramIsReadyOnlyOnceItsFeederHasShownItself` |
 | T1 | [A start trusted old heartbeats, and succeeded before anyone had heard of it](bugs/a-start-did-not-listen-to-the-readouts.md) | Fixed | `TestNoRunStartsOnTheLastHeartbeatOfAReadoutThatHasJustDied` |

@@ -93,3 +93,11 @@ A name could have been fixed forever. It passes to the newest release instead, a
 ## Transfers
 
 Each run's folder gets its own tar file of each release. Sharing one folder of releases among runs would save little beside a run's events, would need a second lock, and would let a run be moved away from its code.
+
+## How a node fetches and guards its copy
+
+This detail comes from [the manual](../docs/storing-releases.md), which keeps what a user must know.
+
+A node gives the beam precedence over the download, both on its network link and on its processors. Fetching and checking a release take at most a quarter of the time that the node's cores have to spare, and at least a twentieth of one core. So a farm that is near its limit takes longer, and may need several minutes for 500 MB. If you interrupt the command while it waits, the old menu stays in force. If another command changes the menu meanwhile, the waiting one fails, so that it does not undo the change.
+
+A farm node checks every byte of a copy before it uses it, and again in the background, with a hundredth of a core. It locks the copies that it uses in memory, so that a faulty disk cannot change them. That takes up to an eighth of the memory of the machine or container, and needs `ulimit -l` to be lifted, as the supplied systemd units do. Files that it may not lock are watched instead, up to [half of the memory](../docs/promises.md). If any of the machine's disks has been read during a batch, the node looks for pages that have left memory, and checks those before the results count. The look takes up to 10 ms for each GiB. It also checks after every batch that no file has been written, and otherwise throws that batch's results away. It replaces a damaged copy by itself, and raises [`release_copy_damaged`](../docs/alarms.md). It needs only the stores to fetch a release, so a node can start on an empty disk while control is down.

@@ -74,3 +74,14 @@ Masks still go by the marks. Control cannot know the ID of a time that has no ma
 | A run never ended: the last live readout marked blocks, and the count at its end took them back | A run ends no earlier than a boundary that any readout marked | Having the ledger stretch a short block, which could strand results |
 
 With control down too, a minority of readouts that has no more than half of the farm had dead time, since it could not tell that from being cut off. [That was taken up later](bugs/a-minority-of-readouts.md).
+
+## When a dispatcher is replaced
+
+This detail comes from [the manual](../docs/architecture.md), which keeps what a user must know.
+
+- **The dispatcher** needs no election. A slice's setting is whatever its winning result says, so two dispatchers at once only waste work. Control publishes an order of succession: two farm nodes in different racks, called *hosts*, and then the readouts. The next in line takes over within 1 s, even with control down, and learns all that it needs from the readouts and the builders. A host that returns leaves a working host in office. A dispatcher is replaced if:
+  - it hangs up, or has been silent for 0.15 s, or for about 0.3 s if the other host cannot be sure of that;
+  - it has been slow for 2 s, or for 0.5 s while events grow old, and a quicker node is there;
+  - it has no builders, or does not hear most readouts;
+  - it cannot reach a readout, much of the farm or control, and one of the first three in line can.
+- **Work in flight** belongs to its builder, and outlives the dispatcher. Builders stay connected to both hosts, and tell a successor their open attempts and recent results, with the menu and mask of each. The successor keeps those that it would have given out in the same way. It gives out the rest of the backlog in slices of the usual size, at an even pace. This needs site version 3.

@@ -8,9 +8,9 @@ One machine cannot answer this. It carries under half of that rate, and it has n
 
 ## The answer
 
-**No.** None of the six fills of the whole site with a new program passed, at rates from 100,000 to 200,000 events/s, so five in a row were not tried, and nor was packet loss. A quarter of the site passed at 200,000 and at 300,000. No fill with the planner had dead time, and `e605018`, which was run once, built far more events only in part.
+**No.** None of the 13 fills of the whole site with a new program passed, at rates from 60,000 to 200,000 events/s, so five in a row were not tried, and nor was packet loss. A quarter of the site passed at 200,000 and at 300,000. This page has the first six fills, and [where the time goes](where-the-time-goes.md) has the other seven, with the measured limit.
 
-There are two causes. The hosts of these virtual machines starve some readout for a second or more in nearly every fill, and no design can build whole events meanwhile. But the planner also still sheds when it need not, and that is [left to mend](#what-is-left).
+The main cause is that the hosts of these virtual machines starve some readout for seconds in every fill, and no design can build whole events meanwhile. The planner also shed when it need not, and [most of that has been mended](a-limit-that-confirms-itself.md) since.
 
 ## The rule for placing the nodes
 
@@ -83,6 +83,8 @@ The program was the planner of `7f7aff0d`, in which a successor measures nothing
 At 100,000 nothing was shed for the first 66 s, through every fault of the farm, the dispatcher's death and the rack's. The dispatcher's death still took residence to 1,184 ms. The shedding came with stalls of two readout machines, the first of them just as control's leader was killed. At 200,000 the site shed on the ramp, at the dispatcher's death, and at several stalls.
 
 ## What is left
+
+This was the list after the third machines. The first two items are [fixed in the model](a-limit-that-confirms-itself.md), and [the handover](a-handover-on-many-machines.md) has been shortened.
 
 - **The ramp can still shed.** One second into the fill at 200,000, at a tenth of that rate, the planner took what three machines had delivered for their limits, closed its window and climbed to step 10. The backlog was a twentieth of the readouts' memory. The site's model does not show this.
 - **The window still follows a false limit down.** After a stall at 100,000 it held 34 slices in flight with 50,000 events queued, while slices waited only 100 ms for the machine that it blamed.

@@ -119,4 +119,4 @@ Each farm node has two more connections, and each host one for every farm node. 
 - Summonses by dialling stay. Site version 2 needs them, and so does a readout that dispatches.
 - Dialling takes the place of standing by if that stops working, so no fill would show it. The tests in `farm/standby_test.go` and `host/standby_test.go` do.
 - A result that is handed over after the successor has fixed other stamps still counts. That could flip a late change back, until such changes were [announced](bugs/a-late-result-flipped-a-change-back.md).
-- A successor dates its whole backlog by the oldest event in memory, so it takes some slices for older than they are.
+- A successor dated its whole backlog by the oldest event in memory, until [that was mended](a-handover-on-many-machines.md).

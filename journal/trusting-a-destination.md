@@ -52,3 +52,14 @@ So a complete manifest carries the ledger's records. Incomplete ones leave them 
 
 Trying this against a site of the third release found a fault that no test had: its records name no fill, the readers took the fill for 0, and an export wrote 8 empty files with no error.
 A complete block with no verdicts is now an error, whatever the cause.
+
+## The rules for a folder that disagrees with the site
+
+This detail comes from [the manual](../docs/transfer.md), which keeps what a user must know.
+
+- Readers refuse a manifest that does not match its checksum. A transfer writes a damaged manifest afresh, but only if the run is `done` and the site can give every block.
+- A file stays listed if the site has since lost results that the file has. An intact archive that the manifest has lost is listed again. Its entry has `adopted` if nothing shows which site wrote it.
+- A folder with blocks that the site has lost in a recovery is refused, and stays readable. If it has no manifest, it gets one that lists its files.
+- If a recovery makes the site decide a complete block again, and the decisions differ, the block's earlier archive and tables stay listed. The transfer fails for that block, and it is not freed. Transfer the run to another destination by command, and raise `from_run` past it.
+- A transfer removes a block's earlier archive only if this site's own manifest has listed it, and the archive that is listed now has all its decisions and events.
+- Any other archive that the manifest does not list may be another site's only copy. It stays, with a warning if the listed archive has all that it has, if it is a destroyed block's damaged file, or if a block was freed into it. Otherwise the transfer fails until you move it out.

@@ -34,3 +34,9 @@ The first plan was to exempt a hashed sample from parking. But a slice is parked
 Instead the builder copies one parked event in 16 to a process of its own, which takes at most 1% of the workers' time and decides nothing. That process costs one more copy of the models while it lives, and ends a minute after the last event.
 
 The monitor already weighed late passes, but only against other lines' passes, which says nothing if every line is dead. A fair sample can be weighed by its size, so it does that too.
+
+## The rate of the spot checks
+
+This detail comes from [the manual](../docs/control-room.md), which keeps what a user must know.
+
+While the farm parks many events unjudged, a line's passes may be among those. So farm nodes judge one in 16 of those events on the side, with at most 1% of their workers' time. A dead line is then still found while stage two is held, though it takes longer.

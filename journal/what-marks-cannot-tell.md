@@ -35,3 +35,10 @@ Both readouts receive the same bytes in both histories, because collisions come 
 Kestrel keeps the IDs, because a loss must never be silent. It calls a hole a jump only if the hole is too large for the time between the ends, which is about four times the collisions in that time, plus 32. `TestFragmentsTellAJumpAtTheEndFromAnotherCountersLag` has cases on both sides of that line.
 
 A jump that comes before A's end could be proved from the fragments' times. That would need each readout to keep and report the beam time of every hole. I did not build it, since the case above would remain. `kestrel run stop` ends all readouts at one boundary, where the vote finds a jump of any size.
+
+## How an outage blurs the live times
+
+This detail comes from [the manual](../docs/physicists.md), which keeps what a user must know.
+
+- If the event counters stand still meanwhile, the missed collisions get no IDs, and `live_time` does not count them. Those blocks have the flaw `outage`.
+- Blocks begin where the feeders' marks say. If all feeders restart at once and do not know [the boundaries that they missed](../docs/formats/board-protocol.md), each block of the outage gets one of the lost IDs, and the block before the outage gets the rest. All those blocks show dead time, but their live times are not exact.

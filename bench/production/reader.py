@@ -40,6 +40,7 @@ def problems(kestrel: str, tape: Path, report: Record, beam_spots: list[float]) 
 
     saved: list[int] = []
     summarised: list[int] = []
+    quarantined: list[int] = []  # whole or as a summary, which is then in no stream's rows or counts
     incomplete: list[tuple[float, float, int]] = []  # each range's first and last times, and its events
     masks: list[float] = []  # the time of each first event that was judged under a mask
     following = out_of_line = undecided = 0
@@ -57,7 +58,9 @@ def problems(kestrel: str, tape: Path, report: Record, beam_spots: list[float]) 
         if d.get("masked_boards") and not masked:
             masks.append(seconds(d["block"], d["first"]))
         masked = bool(d.get("masked_boards"))
-        if d.get("summaries"):
+        if d.get("quarantined"):
+            quarantined += ids
+        elif d.get("summaries"):
             summarised += ids
     if out_of_line or following != report["events"]:
         yield f"the decisions have {out_of_line} gaps or overlaps, and end at ID {following} of {report['events']}"
@@ -72,8 +75,10 @@ def problems(kestrel: str, tape: Path, report: Record, beam_spots: list[float]) 
         yield f"the decisions have {len(saved)} saved events and {len(summarised)} summaries, and the site counted otherwise"
 
     summaries = rows(tape / "parquet-scouting", "event", "block", "centre_beam_z")
+    in_quarantine = [event["id"] for kind in ([], ["--summaries"]) for event in listing(kestrel, tape, "events", "--quarantine", *kind)]
     for where, found, expected in (
         ("the archives", [event["id"] for event in listing(kestrel, tape, "events")], saved),
+        ("the quarantine's lists", in_quarantine, quarantined),
         ("the tables of saved events", [row["event"] for row in rows(tape / "parquet", "event")], saved),
         ("the tables of summaries", [row["event"] for row in summaries], summarised),
     ):

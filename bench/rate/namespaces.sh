@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Takes a fill in the shape of fan-in.yaml, with the readouts in one network namespace and all other nodes in another.
+# Takes a fill in the shape of fan-in-faults.yaml, with the readouts in one network namespace and all other nodes in another.
 # A veth pair with an MTU of 1,500 joins them. Like a network card, it lets the kernel pass 64 KiB at a time.
 # It needs root and an idle machine of 32 cores. The stores are in TMPDIR.
 #
@@ -16,8 +16,9 @@ there() { nsenter --net="/proc/$far/ns/net" "$@"; }
 
 ip link add eth0 mtu 1500 type veth peer name eth0 mtu 1500 netns $far
 ip addr add 192.0.2.1/24 dev eth0
-there ip addr add 192.0.2.2/24 dev eth0
-for host in 3 4 5; do there ip addr add 192.0.2.$host/24 dev eth0; done
+racks=({0..9}) # each is one host, with three farm nodes and a store
+for rack in "${racks[@]}"; do there ip addr add "192.0.2.1$rack/24" dev eth0; done
+each_rack() { for rack in "${racks[@]}"; do echo "  - {hosts: 192.0.2.1$rack, rack: $rack, nodes: $1}"; done; }
 for device in lo eth0; do
 	ip link set $device up
 	there ip link set $device up
@@ -28,18 +29,18 @@ cat > "$work/site.yaml" <<SITE
 dir: data
 scenario: scenario.yaml
 readout: [{hosts: 192.0.2.1, nodes: ${READOUTS:-480}}]
-farm: [{hosts: 192.0.2.2, nodes: ${FARM:-24}, workers: 3}]
-store: [{hosts: 192.0.2.3, nodes: 2, rack: 0}, {hosts: 192.0.2.4, nodes: 2, rack: 1}, {hosts: 192.0.2.5, nodes: 2, rack: 2}]
-control: [192.0.2.3, 192.0.2.4, 192.0.2.5]
+farm:
+$(each_rack 3)
+store:
+$(each_rack 1)
+control: [192.0.2.10, 192.0.2.11, 192.0.2.12]
 SITE
 "$kestrel" site init "$work/site.yaml" > /dev/null
 
 fill=("$kestrel" fill --site "$work/site.yaml" --report "$report" --start-wait 90s --host)
 others=()
-there "${fill[@]}" 192.0.2.2 &> /dev/null &
-others+=($!)
-for host in 3 4 5; do # each would otherwise take the whole machine for its own
-	there env GOMAXPROCS=4 "${fill[@]}" 192.0.2.$host &> /dev/null &
+for rack in "${racks[@]}"; do # each would otherwise take the whole machine for its own
+	there env GOMAXPROCS=4 "${fill[@]}" "192.0.2.1$rack" &> /dev/null &
 	others+=($!)
 done
 status=0

@@ -6,6 +6,7 @@ timeline.py KESTREL reference.yaml --rate 120000
 Each row covers a few seconds. `kev` is the thousands of events built each second. The next four columns are the
 median and the worst, in ms, of a slice's age when it was given out and of its three stages. `idle` includes waiting for
 the disk, and `steal` is time that a virtual machine's host kept; both are in cores. The last columns are of the disk that holds TMPDIR.
+The lines after the rows sum up the fill, as phases.py describes.
 """
 import argparse
 import json
@@ -16,37 +17,38 @@ import statistics
 import subprocess
 import tempfile
 import time
-from dataclasses import dataclass
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 
+from phases import STAGES, Sample, Slice, print_cores, print_phases, print_slowest
+
 SAMPLE_SECONDS = 0.5
+GLANCE_SECONDS = 0.007  # between two counts of the runnable threads
 EVENT_GB = 120e-6
-STAGES = ("age_ms", "fetch_ms", "judge_ms", "write_ms")
 
 
-@dataclass
-class Sample:
-    """The machine's counters at one time."""
-
-    at: float
-    idle_s: float
-    steal_s: float
-    written_mb: float
-    requests: int
-    disk_busy_s: float
+def count_runnable() -> list[int]:
+    """Counts the other threads that are running or ready to, again and again until the next sample is due."""
+    counts, until = [], time.time() + SAMPLE_SECONDS
+    while time.time() < until:
+        time.sleep(GLANCE_SECONDS)
+        counts.append(int(Path("/proc/loadavg").read_text().split()[3].split("/")[0]) - 1)
+    return counts
 
 
 def sample(folder: str) -> Sample:
-    ticks = [int(n) / os.sysconf("SC_CLK_TCK") for n in Path("/proc/stat").read_text().split("\n")[0].split()[1:]]
+    runnable = count_runnable()
+    stat = {name: rest for name, *rest in map(str.split, Path("/proc/stat").read_text().splitlines())}
+    user, nice, system, idle, waiting, interrupts, soft, steal = (int(n) / os.sysconf("SC_CLK_TCK") for n in stat["cpu"][:8])
     device = os.stat(folder).st_dev
     counters = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
     disk = [int(n) for n in counters.read_text().split()] if counters.exists() else [0] * 17
-    return Sample(time.time(), ticks[3] + ticks[4], ticks[7], disk[6] * 512 / 1e6, disk[0] + disk[4] + disk[11], disk[9] / 1000)
+    return Sample(time.time(), user + nice, system + interrupts + soft, idle + waiting, steal, int(stat["ctxt"][0]),
+                  disk[6] * 512 / 1e6, disk[0] + disk[4] + disk[11], disk[9] / 1000, runnable)
 
 
-def slices(data: Path) -> list[dict[str, float]]:
+def slices(data: Path) -> list[Slice]:
     """Returns what the builders logged of each slice that became durable, with the time as `at`."""
     found = []
     for log in data.glob("farm-*/node.log*"):
@@ -57,7 +59,7 @@ def slices(data: Path) -> list[dict[str, float]]:
     return found
 
 
-def print_rows(built: list[dict[str, float]], samples: list[Sample], seconds: float) -> None:
+def print_rows(built: list[Slice], samples: list[Sample], seconds: float) -> None:
     first, last = min(s["at"] for s in built), max(s["at"] for s in built)
     print("kev age fetch judge write idle steal MB/s kreq/s busy%")
     for a, b in pairwise([s for s in samples if first <= s.at <= last + seconds][:: round(seconds / SAMPLE_SECONDS)]):
@@ -73,7 +75,8 @@ def main() -> None:
     parser.add_argument("program")
     parser.add_argument("scenario")
     parser.add_argument("--rate", required=True)
-    parser.add_argument("--every", type=float, default=2, help="seconds in a row")
+    parser.add_argument("--every", type=float, default=2, help="seconds in a row, or 0 for no rows")
+    parser.add_argument("--after", type=float, default=3, help="seconds of beam to leave out of the sums")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, tempfile.TemporaryFile("w+") as output:
         report, data = Path(folder, "report.json"), Path(folder, "data")
@@ -83,12 +86,17 @@ def main() -> None:
         with subprocess.Popen(command, stdout=output, stderr=output, env={**os.environ, "KESTREL_LOG": "debug"}) as fill:
             while fill.poll() is None:
                 samples.append(sample(folder))
-                time.sleep(SAMPLE_SECONDS)
         if not report.exists():
             output.seek(0)
             raise SystemExit("no report: " + output.read()[-1000:])
-        print_rows(slices(data), samples, args.every)
-        r = json.loads(report.read_text())
+        built, r = slices(data), json.loads(report.read_text())
+    if args.every > 0:
+        print_rows(built, samples, args.every)
+    began = min(s["at"] for s in built)
+    steady = [s for s in built if s["at"] >= began + args.after]
+    print_phases(steady)
+    print_slowest(steady, began)
+    print_cores([s for s in samples if args.after <= s.at - began < r["beam_s"] - SAMPLE_SECONDS])
     gb = (r["events"] - r["dead_time_events"]) * EVENT_GB
     print(f"{args.rate}/s {'FAILED' if fill.returncode else 'passed'}: residence {'/'.join(f'{ms:.0f}' for ms in r['residence_ms'].values())} ms, "
           f"dead {r['dead_time_events']}, retried {r['retried_events']}, drain {r['drain_s']:.0f} s, CPU-s/GB {sum(r['beam_cpu_s'].values()) / gb:.2f}:",

@@ -21,6 +21,7 @@ class Machine:
     def __init__(self, folder: Path) -> None:
         trace = json.loads(lzma.decompress((folder / "trace.json.xz").read_bytes()))
         self.samples: list[dict[str, Any]] = trace["samples"]
+        self.moments: list[list[float]] = trace["moments"]  # the time, and the busy and the stolen ticks
         self.logs: dict[str, str] = trace["logs"]
         self.roles = "+".join(sorted({node.partition("-")[0] for node in self.logs}))
 
@@ -35,7 +36,7 @@ class Machine:
 
     def busy_percent(self, since: float, until: float) -> float:
         ticks = self.used("machine", since, until)
-        return 100 * (ticks["busy"] + ticks["stolen"]) / max(ticks.total(), 1)
+        return 100 * (ticks["busy"] + ticks["stolen"]) / max(sum(ticks[kind] for kind in ("busy", "nice", "idle", "stolen")), 1)
 
 
 def spread(values: Iterable[float]) -> str:

@@ -14,9 +14,13 @@ RACKS, CONTROL, DISPATCHERS = 10, 3, 2
 HOT_EVERY, HOT_FACTOR = 20, 4  # as in 480-readouts.yaml
 
 
+def is_hot(board: int) -> bool:
+    return board % HOT_EVERY == HOT_EVERY // 2
+
+
 def place_boards(boards: int, hosts: list[str]) -> list[str]:
     """Returns each board's host. The hot boards are placed first, and each board goes to the host with the fewest bytes."""
-    weights = [HOT_FACTOR if board % HOT_EVERY == HOT_EVERY // 2 else 1 for board in range(boards)]
+    weights = [HOT_FACTOR if is_hot(board) else 1 for board in range(boards)]
     load, places = dict.fromkeys(hosts, 0), [""] * boards
     for board in sorted(range(boards), key=lambda board: -weights[board]):
         places[board] = min(load, key=load.__getitem__)

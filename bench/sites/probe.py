@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Prints the megabytes a second that this machine sends and receives while all machines exchange data as fast as they can.
+"""Prints the megabytes a second that this machine sends and receives while all machines exchange data as fast as they can,
+and then how long a virtual machine waited for its host for each second that it ran.
 
 probe.py --at UNIX_TIME THIS_HOST OTHER_HOST...
 
@@ -11,6 +12,8 @@ import contextlib
 import socket
 import threading
 import time
+
+from record import machine_ticks
 
 PORT, MESSAGE_BYTES = 11999, 1 << 18
 
@@ -40,7 +43,7 @@ def send(host: str, sent: list[int]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--at", type=float, required=True, metavar="UNIX_TIME")
-    parser.add_argument("--seconds", type=float, default=4)
+    parser.add_argument("--seconds", type=float, default=8)
     parser.add_argument("this_host")
     parser.add_argument("other_hosts", nargs="+")
     args = parser.parse_args()
@@ -53,8 +56,10 @@ def main() -> None:
     time.sleep(args.seconds / 2)  # for the links to reach their speed
     sent.clear()
     received.clear()
+    before = machine_ticks()
     time.sleep(args.seconds)
-    print(*(round(sum(counts) / args.seconds / 1e6) for counts in (sent, received)))
+    stolen, busy = (machine_ticks()[kind] - before[kind] for kind in ("stolen", "busy"))
+    print(*(round(sum(counts) / args.seconds / 1e6) for counts in (sent, received)), f"{stolen / max(busy, 1):.2f}")
 
 
 if __name__ == "__main__":

@@ -17,7 +17,9 @@ import sys
 import time
 from collections import Counter
 from pathlib import Path
+from typing import Any
 
+MOMENT_S = 0.1  # how often the busy and the stolen time are read, so that a slice's delay can be laid beside them
 NETWORK_COUNTS = ("InSegs", "OutSegs", "RetransSegs", "PassiveOpens", "CurrEstab", "TCPTimeouts", "TCPKeepAlive", "InOctets", "OutOctets")
 
 
@@ -52,7 +54,7 @@ def network_counts() -> dict[str, int]:
 
 def machine_ticks() -> dict[str, int]:
     user, nice, system, idle, waiting, interrupts, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
-    return {"busy": user + system + interrupts + soft, "nice": nice, "idle": idle + waiting, "stolen": stolen}
+    return {"busy": user + system + interrupts + soft, "nice": nice, "idle": idle + waiting, "stolen": stolen, "user": user, "disk": waiting}
 
 
 def main() -> None:
@@ -62,15 +64,18 @@ def main() -> None:
     parser.add_argument("command", nargs="+")
     args = parser.parse_args()
     args.into.mkdir(parents=True, exist_ok=True)
-    processes, samples = Processes(), []
+    processes, moments = Processes(), []
+    samples: list[dict[str, Any]] = []
     with subprocess.Popen(args.command, env=os.environ | {"KESTREL_LOG": "debug"}) as command:
         signal.signal(signal.SIGTERM, lambda *_: command.terminate())
         while command.poll() is None:
-            samples.append({"time": time.time(), "machine": machine_ticks(), "network": network_counts(), "processes": processes.sample()})
-            with contextlib.suppress(subprocess.TimeoutExpired):
-                command.wait(1 - time.time() % 1)
+            now, ticks = time.time(), machine_ticks()
+            moments.append((round(now, 3), ticks["busy"], ticks["stolen"]))
+            if not samples or int(now) > int(samples[-1]["time"]):
+                samples.append({"time": now, "machine": ticks, "network": network_counts(), "processes": processes.sample()})
+            time.sleep(MOMENT_S - time.time() % MOMENT_S)
     logs = {log.parent.name: log.read_text(errors="replace") for log in args.nodes.glob("*/node.log")}
-    (args.into / "trace.json.xz").write_bytes(lzma.compress(json.dumps({"samples": samples, "logs": logs}).encode(), preset=2))
+    (args.into / "trace.json.xz").write_bytes(lzma.compress(json.dumps({"samples": samples, "moments": moments, "logs": logs}).encode(), preset=2))
     sys.exit(command.returncode)
 
 

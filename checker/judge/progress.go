@@ -48,7 +48,9 @@ func (j *judge) checkAvailability() {
 		}
 		j.Tested["reads_due"]++
 		tooSoon := strings.Contains(p.Stderr, "has no") || strings.Contains(p.Stderr, "has closed yet")
-		if p.Failed && (!tooSoon || j.closedBefore(p)[p.LastBlock]) {
+		if p.Failed && p.Command == "audit" && j.auditTellsOfFaults(p) {
+			j.Tested["audits_of_faults"]++
+		} else if p.Failed && (!tooSoon || j.closedBefore(p)[p.LastBlock]) {
 			j.broke(Readable, "%s fails under faults that the site should survive: %s", j.name(p), p.Stderr)
 		}
 	}

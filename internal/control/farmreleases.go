@@ -37,19 +37,15 @@ const (
 	progressPeriod = time.Second
 )
 
-// workersOf counts the workers of the farm's nodes, but for those that are named. A node of an earlier version may not tell its
-// number, and is then taken for an average one.
+// workersOf counts the workers of the farm's nodes, but for those that are named. Every node has at least one.
 func workersOf(farm []*nodeapi.Heartbeat, except ...string) (workers int) {
-	var told, telling, silent int
 	except = slices.Sorted(slices.Values(except))
 	for _, beat := range farm {
-		own := cmp.Or(beat.Workers, beat.Node.Workers)
-		told, telling = told+own, telling+min(own, 1)
 		if _, named := slices.BinarySearch(except, beat.Node.Name()); !named {
-			workers, silent = workers+own, silent+1-min(own, 1)
+			workers += cmp.Or(beat.Workers, beat.Node.Workers, 1)
 		}
 	}
-	return workers + silent*max(1, told/max(telling, 1))
+	return workers
 }
 
 func refusing(p userapi.FarmProgress) []string {

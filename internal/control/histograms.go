@@ -3,12 +3,12 @@ package control
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/monitor/histograms"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -17,11 +17,18 @@ import (
 	"valmont.example/kestrel/internal/siteversion"
 )
 
-// checkWatch refuses histograms whose tables the farm might be unable to compute.
-func checkWatch(m *menu.Menu) error {
+// checkOwnWatch is checkWatch for a menu's own text.
+func checkOwnWatch(m *menu.Menu) error {
 	text, err := m.WatchText()
-	if text == nil {
-		return err
+	return cmp.Or(err, checkWatch(text))
+}
+
+// checkWatch refuses histograms whose tables the farm might be unable to compute.
+func checkWatch(text []byte) error {
+	if len(text) == 0 {
+		return nil
+	} else if len(text) > menu.MaxTextBytes {
+		return fmt.Errorf("the histograms have %d bytes, and may have %d", len(text), menu.MaxTextBytes)
 	}
 	watch, err := menu.ParseWatch(text)
 	if err == nil && watch.Menu.NeedsRelease() {
@@ -30,40 +37,53 @@ func checkWatch(m *menu.Menu) error {
 	return err
 }
 
-// declareHistograms follows the storing of a menu. The ledger keeps the first text of each version, and its histograms may be others.
-func (l *leader) declareHistograms(c caller, given *menu.Menu) error {
-	var gated error
-	if l.apply(func(lg *ledger.Ledger, _ time.Time) { gated = lg.Needs(siteversion.Third, "a histogram") }); gated != nil {
-		return nil // no menu has any yet
+func (l *leader) needsHistograms() (refusal error) {
+	l.apply(func(lg *ledger.Ledger, _ time.Time) { refusal = lg.Needs(siteversion.Third, "a histogram") })
+	return refusal
+}
+
+// histogramsOfFile returns nil until the site's version allows any.
+func (l *leader) histogramsOfFile(given *menu.Menu) (file *model.FileHistograms, err error) {
+	if l.needsHistograms() == nil {
+		file = new(model.FileHistograms)
+		file.Watch, err = given.WatchText()
 	}
-	saved, changed, err := l.histograms.Declare(given, time.Now())
-	if err != nil || len(saved) == 0 {
-		return err
+	return file, err
+}
+
+// prepareEdit checks the histograms that a command brings for a stored menu, if it brings any. The command calls edit once
+// nothing can refuse it.
+func (l *leader) prepareEdit(c caller, version string, file *model.FileHistograms) (edit func(*ledger.Ledger, time.Time) error, _ error) {
+	if file == nil {
+		return func(*ledger.Ledger, time.Time) error { return nil }, nil
+	} else if version == "" {
+		return nil, rpc.ErrInvalid.With(`"histograms" need the version of their menu`)
+	} else if err := checkWatch(file.Watch); err != nil {
+		return nil, rpc.ErrInvalid.With("%v", err)
 	}
-	if changed {
-		c.changed.Store(true)
-		if _, err := durably(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
-			lg.NoteHistogramEdit(c.who, given.Version, now)
-			return rpc.None{}, nil
-		}); err != nil {
-			return err
-		}
+	stored, err := l.parseNamed(c, version)
+	if err = cmp.Or(err, l.needsHistograms()); err != nil {
+		return nil, err
+	} else if err := stored.CheckLinesOf(file.Watch); err != nil {
+		return nil, rpc.ErrInvalid.With("%v", err)
 	}
-	l.commitWanted.Ask()
-	return l.awaitHistograms(c, saved)
+	own, err := stored.WatchText()
+	change := ledger.HistogramEdit{Version: stored.Version, Family: stored.Family(), Watch: file.Watch, Own: own}
+	return func(lg *ledger.Ledger, now time.Time) error {
+		l.histograms.ForgetDeclared()
+		return lg.EditHistograms(c.who, change, now)
+	}, err
+}
+
+func (l *leader) familyHistograms(family string) (record model.FamilyHistograms, edited bool) {
+	l.apply(func(lg *ledger.Ledger, _ time.Time) { record, edited = lg.FamilyHistograms(family) })
+	return record, edited
 }
 
 func (l *leader) saveHistograms() {
 	if l.histograms.Save(time.Now()) {
 		l.commitWanted.Ask()
 	}
-}
-
-func (l *leader) awaitHistograms(c caller, saved histograms.Saved) error {
-	if !saved.Await(c.ctx.Done(), l.ended) {
-		return cmp.Or[error](c.ctx.Err(), rpc.ErrNotLeader)
-	}
-	return nil
 }
 
 func (l *leader) askHistograms(_ caller, question nodeapi.HistogramQuestion) (nodeapi.HistogramAnswer, error) {
@@ -91,7 +111,10 @@ func (l *leader) reportHistograms(c caller, report nodeapi.HistogramReport) (rpc
 	if err != nil {
 		return rpc.None{}, err
 	}
-	return rpc.None{}, l.awaitHistograms(c, saved)
+	if !saved.Await(c.ctx.Done(), l.ended) {
+		return rpc.None{}, cmp.Or[error](c.ctx.Err(), rpc.ErrNotLeader)
+	}
+	return rpc.None{}, nil
 }
 
 func (l *leader) runHistograms(c caller, query userapi.HistogramQuery) (model.RunHistograms, error) {

@@ -24,7 +24,7 @@ func TestAMenuWhoseOwnCodeIsInNoReleaseEndsWithTheUpgrade(t *testing.T) {
 	l.apply(func(lg *ledger.Ledger, now time.Time) { lg.PutMenu("op", toStore(loose), now) })
 	for version, refused := range map[string]bool{loose.Version: true, builtIn.Version: false} {
 		op := caller{ctx: t.Context(), who: "op"}
-		_, switched := l.switchMenu(op, userapi.MenuRef{Version: version})
+		_, switched := l.switchMenu(op, userapi.SwitchMenu{MenuRef: userapi.MenuRef{Version: version}})
 		must(durably(l, op, func(lg *ledger.Ledger, now time.Time) (any, error) { return lg.SwitchMenu("op", version, now) }))
 		_, finished := l.finishUpgrade(op, userapi.FinishUpgrade{To: siteversion.Spoken().Newest})
 		for _, err := range []error{switched, finished} {

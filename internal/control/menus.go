@@ -29,12 +29,13 @@ func (l *leader) putMenu(c caller, file userapi.MenuFile) (model.Menu, error) {
 		if given = m; m.NeedsRelease() {
 			return errNeedsRelease
 		}
-		return cmp.Or(checkWatch(m), CheckForReaders(m))
+		return cmp.Or(checkOwnWatch(m), CheckForReaders(m))
 	})
 	if err != nil {
 		return model.Menu{}, err
 	}
-	return stored, l.declareHistograms(c, given)
+	stored.Histograms, err = l.histogramsOfFile(given)
+	return stored, err
 }
 
 // storeMenu stores a text under the present rules, if check allows it.
@@ -172,7 +173,7 @@ func (l *leader) parseNamed(c caller, version string) (*menu.Menu, error) {
 	return m, err
 }
 
-func (l *leader) switchMenu(c caller, ref userapi.MenuRef) (model.Menu, error) {
+func (l *leader) switchMenu(c caller, ref userapi.SwitchMenu) (model.Menu, error) {
 	if ref.Version == "" { // that would mean the menu in force, and end a move
 		return model.Menu{}, rpc.ErrInvalid.With(`a switch needs a "version"`)
 	}
@@ -188,6 +189,10 @@ func (l *leader) switchMenu(c caller, ref userapi.MenuRef) (model.Menu, error) {
 	if err != nil {
 		return model.Menu{}, err
 	}
+	edit, err := l.prepareEdit(c, ref.Version, ref.Histograms)
+	if err != nil {
+		return model.Menu{}, err
+	}
 	return obeyMenu(l, c, func(lg *ledger.Ledger, now time.Time) (model.Menu, error) {
 		if ref.Default {
 			return lg.OfferMenu(c.who, version, now)
@@ -195,7 +200,11 @@ func (l *leader) switchMenu(c caller, ref userapi.MenuRef) (model.Menu, error) {
 		if err := lg.AwaitClock(now); err != nil {
 			return model.Menu{}, err
 		}
-		return lg.SwitchMenu(c.who, version, now)
+		switched, err := lg.SwitchMenu(c.who, version, now)
+		if err != nil {
+			return switched, err
+		}
+		return switched, edit(lg, now)
 	})
 }
 

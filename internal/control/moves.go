@@ -63,6 +63,10 @@ func (l *leader) moveBacklog(c caller, request userapi.MoveBacklog) (userapi.Mov
 	if err != nil {
 		return userapi.Moved{}, err
 	}
+	edit, err := l.prepareEdit(c, request.Menu, request.Histograms)
+	if err != nil {
+		return userapi.Moved{}, err
+	}
 	tried, untried := l.tryMove(c, request, to.Version)
 	l.algorithms.moving.Lock()
 	defer l.algorithms.moving.Unlock()
@@ -108,7 +112,7 @@ func (l *leader) moveBacklog(c caller, request userapi.MoveBacklog) (userapi.Mov
 		for _, version := range slices.Sorted(maps.Keys(from)) {
 			lg.MoveBacklog(c.who, moved.Run, from[version], version, now)
 		}
-		return moved, nil
+		return moved, edit(lg, now)
 	})
 }
 

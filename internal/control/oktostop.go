@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
@@ -19,6 +21,8 @@ import (
 type stopQuestion struct {
 	rollCall
 	status model.Status
+	// processors is how many this machine has.
+	processors int
 
 	members   []ledger.Member
 	chosen    map[string]bool
@@ -26,7 +30,7 @@ type stopQuestion struct {
 }
 
 func newStopQuestion(roll rollCall, members []ledger.Member, chosen ...string) *stopQuestion {
-	q := &stopQuestion{rollCall: rollCall{viewOf(roll.View, members)}, members: members, chosen: map[string]bool{}}
+	q := &stopQuestion{rollCall: rollCall{viewOf(roll.View, members)}, processors: runtime.NumCPU(), members: members, chosen: map[string]bool{}}
 	for _, name := range chosen {
 		q.chosen[name] = true
 	}
@@ -107,6 +111,8 @@ func (q *stopQuestion) count(role site.Role) (h headcount) {
 	return h
 }
 
+func (h headcount) shareLeft() float64 { return float64(len(h.left)) / float64(len(h.working)) }
+
 // advice ends a refusal with the nodes that are not counted on.
 func (h headcount) advice() string {
 	if len(h.unfit) == 0 {
@@ -154,8 +160,24 @@ func (q *stopQuestion) checkReadouts(orders *model.Orders) {
 
 func (q *stopQuestion) checkFarm() {
 	if h := q.count(site.Farm); h.chosen > 0 && q.checkSomeFarm(h) {
-		q.checkLoad(model.FarmResource, "farm nodes", h)
+		q.checkLoad(model.FarmResource, "farm nodes", h, q.farmShareLeft(h))
 	}
+}
+
+// farmShareLeft is the share of the farm's power that would be left. Where the whole farm is on this machine, a node that
+// stops leaves its processors to the others, as far as they have the workers to use them (journal/production-fill.md).
+func (q *stopQuestion) farmShareLeft(h headcount) float64 {
+	if slices.ContainsFunc(h.working, func(m ledger.Member) bool { return !m.Node.Loopback() }) {
+		return h.shareLeft()
+	}
+	usable := func(members []ledger.Member) float64 {
+		var beats []*nodeapi.Heartbeat
+		for _, m := range members {
+			beats = append(beats, q.Pulses[m.Node.Name()].Heartbeat)
+		}
+		return float64(min(workersOf(beats), q.processors))
+	}
+	return usable(h.left) / usable(h.working)
 }
 
 // checkSomeFarm reports whether a farm node would be left, and objects if not.
@@ -186,7 +208,7 @@ func (q *stopQuestion) checkStores(then model.Buffer) {
 	case then.Fill >= min(mark, model.WritersWaitAt):
 		q.object(false, "the buffer on the stores that are left is %.0f%% full, and prescales begin at %.0f%%", 100*then.Fill, 100*mark)
 	default:
-		q.checkLoad(model.StoresResource, "stores", h)
+		q.checkLoad(model.StoresResource, "stores", h, h.shareLeft())
 	}
 }
 
@@ -210,8 +232,8 @@ func (q *stopQuestion) checkTwoRacks(h headcount) bool {
 
 // checkLoad shares the dispatcher's present estimate of a load among the nodes that would be left. That estimate jumps
 // for some seconds after a restart or a slow write, so the obstacle may pass.
-func (q *stopQuestion) checkLoad(resource model.Resource, nodes string, h headcount) {
-	load := loadOf(q.status, resource) * float64(len(h.working)) / float64(len(h.left))
+func (q *stopQuestion) checkLoad(resource model.Resource, nodes string, h headcount, shareLeft float64) {
+	load := loadOf(q.status, resource) / shareLeft
 	if load > 1 && len(h.left) < len(h.working) {
 		q.object(true, "the beam would need %.0f%% of the %s that are left, which are %d of %d", 100*load, nodes, len(h.left), len(h.working))
 	}

@@ -91,6 +91,32 @@ func TestNodesMayStopOnlyIfTheRestCanTakeTheBeam(t *testing.T) {
 	}
 }
 
+func TestFarmNodesOnOneMachineLeaveTheirProcessorsToTheRest(t *testing.T) {
+	for _, c := range []struct {
+		host             string
+		processors, stop int
+		load             float64
+		want             string
+	}{
+		{host: "127.0.0.1", processors: 8, stop: 2, load: 0.9},
+		{host: "127.0.0.1", processors: 8, stop: 3, load: 0.6, want: "120% of the farm nodes"},
+		{host: "127.0.0.1", processors: 8, stop: 1, load: 1.1, want: "110% of the farm nodes"},
+		{host: "127.0.0.1", processors: 16, stop: 2, load: 0.9, want: "180% of the farm nodes"},
+		{host: "elsewhere", processors: 8, stop: 2, load: 0.9, want: "180% of the farm nodes"},
+	} {
+		var farm []ledger.Member
+		for index := range 4 {
+			farm = append(farm, ledger.Member{Node: site.Node{Role: site.Farm, Index: index, Host: c.host, Workers: 4}, Standing: model.Present})
+		}
+		q := newStopQuestion(rollOf(farm), farm, namesOf(farm[:c.stop])...)
+		q.processors, q.status.Loads = c.processors, []model.Load{{Resource: model.FarmResource, Load: min(c.load, 1), Overload: max(c.load-1, 0)}}
+		q.checkFarm()
+		if got := fmt.Sprint(q.obstacles); !strings.Contains(got, c.want) || c.want == "" && len(q.obstacles) > 0 {
+			t.Errorf("%+v: the obstacles are %s", c, got)
+		}
+	}
+}
+
 func TestADrainThatRanOutIsNoFinishedReboot(t *testing.T) {
 	chosen, roll := smallSite()[:1], rollOf(smallSite(), "readout-0")
 	if roll.checkNotExpired(chosen) == nil {

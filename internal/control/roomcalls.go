@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/monitor"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -56,11 +57,14 @@ func (l *leader) lineRates(c caller, _ rpc.None) ([]model.LineRate, error) {
 }
 
 func (l *leader) acknowledge(c caller, alarm userapi.AlarmRef) (rpc.None, error) {
+	if alarm.Usual && !monitor.CanBecomeUsual(alarm.Name) {
+		return rpc.None{}, rpc.ErrInvalid.With("only the changes of board_changed and histogram_changed can be called usual")
+	}
 	repeated := func(a model.Alarm) bool { return a.Name == alarm.Name && a.AcknowledgedBy == c.who }
 	held := slices.ContainsFunc(l.look().Alarms, repeated)
-	done, repeat, idle := l.monitor.Acknowledge(c.token, alarm.Name, c.who, held, time.Now())
+	done, repeat, idle := l.monitor.Acknowledge(c.token, alarm.Name, c.who, alarm.Usual, held, time.Now())
 	defer c.idle.Store(idle) // the ledger does not know this command
-	if c.changed.Store(done && !held && !repeat); !done {
+	if c.changed.Store(done && !idle && !repeat); !done {
 		return rpc.None{}, rpc.ErrNotFound.With("no alarm named %q is raised", alarm.Name)
 	}
 	return tell(l, c, rpc.None{})

@@ -8,7 +8,9 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/siteversion"
+	"valmont.example/kestrel/internal/transport/credentials"
 )
 
 func TestAProgramOfAnotherSiteVersionMayOnlyReadAndSendHeartbeats(t *testing.T) {
@@ -28,5 +30,17 @@ func TestAProgramOfAnotherSiteVersionMayOnlyReadAndSendHeartbeats(t *testing.T) 
 				t.Errorf("%s from a program that speaks %q gives %v", call.Path, speaks, err)
 			}
 		}
+	}
+}
+
+// While control's nodes are upgraded, the leader may know a call that its followers do not.
+func TestOnlyALeaderCanSayThatControlDoesNotKnowACall(t *testing.T) {
+	c := newCluster(t)
+	must(c.reader.History(t.Context())) // which waits for the last member to lead
+	client := rpc.NewClient(c.site, must(credentials.Load(c.site.Credentials, credentials.Operator)), site.Node{})
+	defer client.Close()
+	err := rpc.Tell(t.Context(), client, rpc.Call[rpc.None, rpc.None]{Path: "/v1/new"}, rpc.None{})
+	if c.want(err, rpc.ErrNoSuchCall); !strings.HasPrefix(err.Error(), "control-2 does not know the call") {
+		t.Errorf("the refusal is not the leader's: %v", err)
 	}
 }

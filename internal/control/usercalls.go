@@ -67,6 +67,10 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 		return model.Run{}, rpc.ErrInvalid.With("a rate of %.0f is over %d times the %.0f events/s that the readouts have memory for; "+
 			"start the cluster with a scenario of a higher rate", peak, mostOverload, sized)
 	}
+	edit, err := l.prepareEdit(c, request.Menu, request.Histograms)
+	if err != nil {
+		return model.Run{}, err
+	}
 	named := request.Menu != ""
 	checked, _ := l.menu(c, userapi.MenuRef{}) // a menu that replaces this one meanwhile has been checked by its own switch
 	var version string
@@ -101,7 +105,12 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 			needed = l.withoutMaskable(lg, needed, question, cmp.Or(notReady, outdated) == nil && lacksOnlyNodes(lg, c.who, request, now), now)
 			notReady = cmp.Or(notReady, l.roster.checkReady(needed, question, now), outdated)
 		}
-		return lg.StartRun(c.who, request, notReady, now)
+		before := lg.HistoryLen()
+		run, err := lg.StartRun(c.who, request, notReady, now)
+		if err != nil || lg.HistoryLen() == before { // a repeat must not undo a later edit
+			return run, err
+		}
+		return run, edit(lg, now)
 	})
 }
 

@@ -81,6 +81,7 @@ func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 	d.losses.Finish(r, d.released)
 	if r.Ending == wire.Durable {
 		d.Release(now, ids.Set{a.slice})
+		d.copies.newest = max(d.copies.newest, a.given)
 	}
 	b := a.builder
 	if refused := len(r.Released)+len(r.GivenUp) > 0; r.Ending == wire.Dropped && !a.takenBack && !refused {
@@ -95,7 +96,7 @@ func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 // measure has the planner learn from a result, and weighs the builder by it.
 func (d *Dispatcher) measure(now time.Duration, a *attempt, r wire.Result) {
 	if r.Ending == wire.Durable {
-		d.copies.earn(a.given, d.planner.SharedBusy())
+		d.copies.earn(d.planner.SharedBusy())
 	}
 	ended := planner.Attempt{Slice: a.plan, Given: a.given, Trial: a.from == fromTrial, Silenced: a.silenced}
 	if own, usual, telling := d.planner.Measure(now, &ended, r); telling {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -49,6 +50,15 @@ func (b *beam) timeOf(id uint64) time.Duration {
 		return 0
 	}
 	return b.marks[next-1].at
+}
+
+// date adds a mark between two that are known. A successor's first marks lie far apart, so it would otherwise take its
+// whole backlog for as old as the oldest event in memory.
+func (b *beam) date(id uint64, at time.Duration) {
+	next := sort.Search(len(b.marks), func(i int) bool { return b.marks[i].nextID >= id })
+	if next > 0 && next < len(b.marks) && b.marks[next].nextID > id && b.marks[next-1].at < at && at < b.marks[next].at {
+		b.marks = slices.Insert(b.marks, next, mark{id, at})
+	}
 }
 
 // idAt is the first event that came at or after a time, erring early.

@@ -45,6 +45,8 @@ type Config struct {
 	Readouts int
 	// EventBytes is a first guess, which results correct.
 	EventBytes int
+	// Rate is the events a second at which the readouts' memory lasts for Timing.Buffer. With 0, it is taken to be the beam's rate.
+	Rate float64
 	// SpillBytes is what the readouts' disks hold together when the first of them is full.
 	SpillBytes int64
 	// BufferBytes is how many bytes of parked events the stores hold together, counting one copy of each.
@@ -62,7 +64,7 @@ type Config struct {
 func ConfigFor(s *site.Site) Config {
 	readouts := s.Of(site.Readout)
 	return Config{
-		Timing: timing.For(len(readouts), s.ReadoutBuffer), Readouts: len(readouts), EventBytes: s.EventBytes(),
+		Timing: timing.For(len(readouts), s.ReadoutBuffer), Readouts: len(readouts), EventBytes: s.EventBytes(), Rate: s.Rate,
 		SpillBytes: s.UsableSpillBytes(readouts), BufferBytes: s.TotalBuffer() / 2, Nodes: s.Nodes,
 		ProtectedReserve: s.ProtectedReserve,
 	}
@@ -142,7 +144,7 @@ func New(c Config) *Dispatcher {
 		attempts: map[uint64]*attempt{}, menus: map[string]wire.MenuCosts{}, menuRanges: menuRanges{of: map[string]ids.Set{}},
 	}
 	d.planner = planner.New(planner.Config{
-		Timing: c.Timing, Readouts: c.Readouts, EventBytes: c.EventBytes, SpillBytes: c.SpillBytes, BufferBytes: c.BufferBytes,
+		Timing: c.Timing, Readouts: c.Readouts, EventBytes: c.EventBytes, Rate: c.Rate, SpillBytes: c.SpillBytes, BufferBytes: c.BufferBytes,
 		ProtectedReserve: c.ProtectedReserve, Nodes: c.Nodes,
 	}, view{d})
 	return d

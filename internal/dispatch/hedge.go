@@ -25,8 +25,7 @@ type copies struct {
 }
 
 // earn takes a finished slice. Copies get half of what the beam leaves of the resources that all builders share.
-func (c *copies) earn(given time.Duration, sharedBusy float64) {
-	c.newest = max(c.newest, given)
+func (c *copies) earn(sharedBusy float64) {
 	c.budget = min(c.budget+min(mostCopies, (1-sharedBusy)/2), copiesInHand)
 }
 

@@ -14,6 +14,7 @@ import (
 // Adopt takes over an open attempt. Its IDs are not given out again, unless it fails like any other attempt might.
 func (d *Dispatcher) Adopt(now time.Duration, b *Builder, k wire.Kept) {
 	a := d.register(now, b, k)
+	d.beam.date(k.Range.First, now-k.Age)
 	d.planner.Inherit(now, k, false)
 	unmarked := a.slice.Clip(ids.Range{First: d.beam.head(), End: math.MaxUint64})
 	free := d.fresh.Within(a.slice).Len() + d.again.Within(a.slice).Len() + d.keptAhead.Missing(unmarked).Minus(d.released).Len()
@@ -36,6 +37,8 @@ func (d *Dispatcher) Disown(now time.Duration, b *Builder, k wire.Kept, orders [
 
 // AdoptDurable takes a recent result.
 func (d *Dispatcher) AdoptDurable(now time.Duration, k wire.Kept) {
+	d.beam.date(k.Range.First, now-k.Age)
+	d.copies.newest = max(d.copies.newest, now-k.Age)
 	d.planner.Inherit(now, k, true)
 	d.Release(now, ids.Set{k.Range})
 }

@@ -99,3 +99,36 @@ func TestAKeptAttemptMayRecordDeadTimeBeforeAnyMarkHasCome(t *testing.T) {
 		t.Errorf("it has released %v", b.released)
 	}
 }
+
+// A straggler from 900 ms ago is the oldest event in memory, and the predecessor gave out its last slice 200 ms ago.
+func TestASuccessorDatesItsBacklogByTheSlicesThatItIsToldOf(t *testing.T) {
+	b := newBench(4)
+	b.now, b.beam = time.Second, false
+	b.Mark(100*ms, 1000, []uint64{0}, false)
+	b.Mark(time.Second, 10_000, nil, false)
+	straggler, last := keptSlice(0, 1000, 1100), keptSlice(0, 7900, 8000)
+	straggler.Age, last.Age = 900*ms, 210*ms
+	b.Adopt(b.now, b.all[0], straggler)
+	b.Adopt(b.now, b.all[1], last)
+	b.Release(b.now, ids.Set{{End: 1000}, {First: 1100, End: 7900}})
+	if b.run(10 * ms); b.given[0].Range.First != 8000 || b.given[0].Age > 220*ms {
+		t.Errorf("its first slice is %v, with an age of %v", b.given[0].Range, b.given[0].Age)
+	}
+}
+
+func TestAStalledKeptSliceGetsAHedgeOnceALaterKeptOneHasEnded(t *testing.T) {
+	b := newBench(3)
+	b.now, b.beam = time.Second, false
+	b.Mark(500*ms, 0, []uint64{0}, false)
+	b.Mark(time.Second, 200, nil, false)
+	b.copies.probeAt = time.Hour // so that no hedge is given just to find out
+	stalled, later := keptSlice(0, 0, 100), keptSlice(0, 100, 200)
+	stalled.Age, stalled.Took, later.Age, later.Took = 500*ms, 500*ms, 100*ms, 100*ms
+	b.Adopt(b.now, b.all[0], stalled)
+	b.Adopt(b.now, b.all[1], later)
+	b.Report(b.now, b.all[1], wire.Report{Credit: timing.Depth, Results: []wire.Result{{Attempt: later.Attempt, Ending: wire.Durable}}})
+	b.ticked = b.now
+	if b.run(20 * ms); !b.givenIDs().Overlaps(stalled.Range) {
+		t.Errorf("it gave out %v", b.givenIDs())
+	}
+}

@@ -16,7 +16,7 @@ import (
 const boardChanged, histogramChanged = "board_changed", "histogram_changed"
 
 const ifDataIsBad = "If the data is bad, keep its blocks out of results with `kestrel block flag`. " +
-	"Acknowledge this only if the change was meant, since the next run can then take it as usual."
+	"If the change was meant, give `kestrel acknowledge --usual` with this alarm's name, and the next run takes it as usual."
 
 // CheckContents holds the histograms that have alarms against their references. It must be called every [changes.Period],
 // and calls must not overlap. counts is as histograms.Book.WithAlarms, and no look waits for it.
@@ -47,6 +47,18 @@ func (m *Monitor) CheckContents(counts func(run ids.Run, menu string) ([]model.H
 	}
 }
 
+// CanBecomeUsual reports whether an alarm tells of a change that the crew may call meant.
+func CanBecomeUsual(alarm string) bool { return alarm == boardChanged || alarm == histogramChanged }
+
+// callMeant has the next run take an alarm's changes as usual, and reports whether that is news.
+func (m *Monitor) callMeant(alarm string) bool {
+	record := m.changes.CallMeant(alarm == boardChanged)
+	if record != nil {
+		m.logbook.Keep(changesRecord, record)
+	}
+	return record != nil
+}
+
 // moment is as of the last look. It reports whether a run was taking beam then.
 func (m *Monitor) moment(now time.Time) (at changes.Moment, taking bool) {
 	m.looking.Lock()
@@ -59,8 +71,6 @@ func (m *Monitor) moment(now time.Time) (at changes.Moment, taking bool) {
 		Time: now, Place: changes.Place{Run: run.Number, Block: run.Blocks}, Fill: run.Fill, Source: m.run.Source, Menu: m.lines.Version(),
 		Excused: m.last.Masked.Union(parcel.SetOf(m.contents.stuck(m.last.Masked)...)),
 	}
-	_, at.BoardsAcknowledged = m.logbook.Raised(boardChanged)
-	_, at.OthersAcknowledged = m.logbook.Raised(histogramChanged)
 	return at, true
 }
 

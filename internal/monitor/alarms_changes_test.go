@@ -50,7 +50,6 @@ func TestAChangeOfContentsIsShownUntilItsBoardIsMasked(t *testing.T) {
 	}
 }
 
-// What stands acknowledged becomes usual in the next run, so nobody would ever have seen the second change.
 func TestAFurtherChangeOfContentsMustBeAcknowledgedAgain(t *testing.T) {
 	r, peaks := newRig(t), []int{1, 1}
 	var histograms []model.Histogram
@@ -79,5 +78,38 @@ func TestAFurtherChangeOfContentsMustBeAcknowledgedAgain(t *testing.T) {
 		if _, acknowledged := r.logbook.Raised(histogramChanged); !acknowledged {
 			t.Fatal("the acknowledgement has lapsed with no further change")
 		}
+	}
+}
+
+func TestAChangeOfContentsBecomesUsualOnlyIfItIsCalledSo(t *testing.T) {
+	r, peak := newRig(t), 1
+	h := model.Histogram{Spec: histogram.Spec{Name: "mass", Alarm: 5, Axes: []histogram.Axis{{Column: "mass", Bins: 2, High: 2}}}, Cells: make([]uint64, 4)}
+	raisedAfter := func(seconds int) bool {
+		r.pass(seconds, func() {
+			h.Cells = append([]uint64(nil), h.Cells...)
+			h.Events, h.Cells[peak] = h.Events+100, h.Cells[peak]+100
+			r.CheckContents(func(ids.Run, string) ([]model.Histogram, error) { return []model.Histogram{h}, nil }, r.now)
+		})
+		raised, _ := r.logbook.Raised(histogramChanged)
+		return raised
+	}
+	raisedAfter(30)
+	peak = 2
+	raisedAfter(17)
+	r.acknowledge(histogramChanged)
+	raisedAfter(5)
+	if r.nextRun(); !raisedAfter(60) {
+		t.Fatal("a fault that was acknowledged has become usual")
+	}
+	for _, again := range []bool{false, true} {
+		if _, _, idle := r.Acknowledge("", histogramChanged, "ada", true, true, r.now); idle != again {
+			t.Errorf("given again: %v, it has nothing to do: %v", again, idle)
+		}
+	}
+	r.lookNow()
+	r.elect()
+	raisedAfter(5)
+	if r.nextRun(); raisedAfter(60) {
+		t.Error("a change that was meant is still named in the next run")
 	}
 }

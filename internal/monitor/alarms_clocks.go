@@ -25,7 +25,7 @@ type skew struct {
 }
 
 func (s *skew) hear(beat nodeapi.Heartbeat, now time.Time) {
-	if beat.ClockNs == 0 { // an earlier release
+	if beat.ClockNs == 0 { // a node that only asks for the site's version gives no time
 		return
 	}
 	if ahead := time.Duration(beat.ClockNs - now.UnixNano()); s.beats == 0 || ahead > s.most {

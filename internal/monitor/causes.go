@@ -181,10 +181,9 @@ func (o *observation) buildingLags() bool {
 // stretch is a period during which a condition held, with only short breaks.
 type stretch struct{ from, to time.Time }
 
-// slowFarm names the farm nodes that the dispatcher has found slow for several seconds. A node that limps is quick now
-// and then, so a short break does not clear it.
+// slowFarm names the farm nodes that the dispatcher has found slow for long enough to prove it. A node that limps is quick
+// now and then, so a short break does not clear it.
 func (c *causes) slowFarm(o *observation) (names []string) {
-	const hiccup = 3 * time.Second
 	maps.DeleteFunc(c.slow, func(_ string, s stretch) bool { return o.Time.Sub(s.to) > longBreak })
 	if c.slow == nil {
 		c.slow = map[string]stretch{}
@@ -199,7 +198,7 @@ func (c *causes) slowFarm(o *observation) (names []string) {
 		c.slow[name] = stretch{cmp.Or(c.slow[name].from, o.Time), o.Time}
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.slow)) {
-		if s := c.slow[name]; s.to.Sub(s.from) >= hiccup {
+		if s := c.slow[name]; s.to.Sub(s.from) >= provenAfter {
 			names = append(names, name)
 		}
 	}

@@ -177,7 +177,7 @@ func TestAFarmThatIsAllRetiredIsNamed(t *testing.T) {
 
 func TestAFarmNodeIsNamedOnceItHasBeenSlowForAWhile(t *testing.T) {
 	var c causes
-	for second, want := range []string{"not raised", "not raised", "not raised", "[farm-1]"} {
+	for second, want := range []string{"not raised", "not raised", "[farm-1]", "[farm-1]"} {
 		o := spillingSite(&c, second)
 		o.pulses[0].last.Metrics.Gauges = map[string]float64{"dispatching": 1, "builder_slow/farm-1": 1, "builder_slow/farm-0": float64(second % 2)}
 		for i := 2; i < 4; i++ {

@@ -278,14 +278,18 @@ func (m *Monitor) Lines() []model.LineRate {
 // Acknowledge records that someone has seen an alarm, or reports that none of that name is raised. It does nothing if it
 // has succeeded for that command before, since the alarm may be worse by now. An empty command is never a repeat.
 //
+// usual, which needs [CanBecomeUsual], also has the next run take the change as usual.
 // held says that the same person had acknowledged the alarm already, and idle is what held was at the command's first try.
-func (m *Monitor) Acknowledge(command, name, who string, held bool, now time.Time) (done, repeat, idle bool) {
+func (m *Monitor) Acknowledge(command, name, who string, usual, held bool, now time.Time) (done, repeat, idle bool) {
 	m.looking.Lock()
 	defer m.looking.Unlock()
 	if slices.Contains(m.acknowledged, command) {
 		return true, true, slices.Contains(m.acknowledged, command+idleSuffix)
 	} else if !m.logbook.Acknowledge(name, who, now) {
 		return false, false, false
+	}
+	if usual && m.callMeant(name) {
+		held = false
 	}
 	if command != "" {
 		if m.acknowledged = append(m.acknowledged[max(len(m.acknowledged)+1-commandsKept, 0):], command); held {

@@ -150,7 +150,7 @@ func (r *rig) spoil(events int64, board string) {
 
 func (r *rig) acknowledge(alarm string) {
 	r.Helper()
-	if done, _, _ := r.Acknowledge("", alarm, "ada", false, r.now); !done {
+	if done, _, _ := r.Acknowledge("", alarm, "ada", false, false, r.now); !done {
 		r.Fatalf("%s is not raised", alarm)
 	}
 }

@@ -17,7 +17,7 @@ type Snapshot struct {
 	Members []Member
 	// Runs has the runs that the monitor asked for, and the newest run, oldest first.
 	Runs []model.RunInfo
-	// FillRuns has all the runs of the last FillsShown fills, oldest first.
+	// FillRuns has all the runs of the last FillsShown fills, fill by fill and oldest first.
 	FillRuns []model.RunInfo
 	InForce  model.Menu // zero if no menu is in force
 	// MenuWarning says where the menu in force may not mean what its author wrote, if anywhere.

@@ -2,6 +2,7 @@ package readout
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -99,6 +100,15 @@ func (d *duty) nameLeftovers(beat *nodeapi.Heartbeat) {
 	state := d.state.Load()
 	beat.Leftovers, beat.FillsEnded = state.Leftovers(), state.Orders.Epoch().Ended
 	beat.Awaited, beat.HeldVersion = state.Awaited(), state.Orders.Version
+}
+
+// holdUpStart marks a heartbeat as not ready while a new fill would cost events of the last one.
+func (d *duty) holdUpStart(beat *nodeapi.Heartbeat) {
+	var unbuilt ids.Fill
+	if d.act(func(f *follower.Follower, _ time.Time) { unbuilt = f.Unbuilt() }); unbuilt != 0 && beat.Obstacle == nil {
+		beat.Ready, beat.Obstacle = false, &model.Obstacle{Cause: fmt.Sprintf("its memory has unbuilt events of fill %d. "+
+			"If they wait for feeders that will not return, mask those boards or give `kestrel run stop --force`", unbuilt)}
+	}
 }
 
 // noteRefusal learns from a heartbeat that control has refused the one before.
@@ -212,6 +222,12 @@ func (d *duty) mayDrop(fill ids.Fill, knownMasks int, below uint64) (may bool) {
 func (d *duty) mayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
 	d.act(func(f *follower.Follower, _ time.Time) { may, holdsUpStop = f.MayEndUnfed(fill) })
 	return may, holdsUpStop
+}
+
+// barred implements Barred in feed.Config.
+func (d *duty) barred(fill ids.Fill) (is bool) {
+	d.act(func(f *follower.Follower, _ time.Time) { is = f.Barred(fill) })
+	return is
 }
 
 // beamTime implements BeamTime in feed.Config.

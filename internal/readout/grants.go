@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/follower"
@@ -85,13 +86,19 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 	}
 }
 
+// free takes the release that a grant carries, as far as that can be believed.
+func (s *Sender) free(fill ids.Fill, released, givenUp ids.Set) {
+	state := s.State.Load()
+	s.Buffers.Free(fill, state.FreedByGrant(fill, released), state.FreedByGrant(fill, givenUp))
+}
+
 // Answer takes the release that a grant carries, and sends its records or a refusal.
 func (s *Sender) Answer(ctx context.Context, g *wire.Grant) error {
 	if len(g.Events) == 0 {
 		bytes := min(g.MaxBytes, len(padding))
 		return s.send(&wire.Piece{Answer: wire.NotYet, Bytes: bytes}, [][]byte{padding[:bytes]}, false)
 	}
-	if err := s.Releases.Take(g, s.Buffers.Free); err != nil {
+	if err := s.Releases.Take(g, s.free); err != nil {
 		return err
 	}
 	h, span := s.Buffers(g.Fill), g.Events.Span()

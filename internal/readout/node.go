@@ -44,7 +44,7 @@ func Run(ctx context.Context, env node.Env) error {
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf
 	r.intake.boards.MayDrop = r.duty.mayDrop
-	r.intake.boards.MayEndUnfed = r.duty.mayEndUnfed
+	r.intake.boards.MayEndUnfed, r.intake.boards.Barred = r.duty.mayEndUnfed, r.duty.barred
 	r.intake.boards.BeamTime = r.duty.beamTime
 	r.intake.boards.Resumable, r.intake.boards.Resume = r.duty.resumable, r.duty.resume
 	r.intake.boards.NoteOutage = r.duty.noteOutage
@@ -76,11 +76,12 @@ func Run(ctx context.Context, env node.Env) error {
 	group.Go(func() error { r.duty.save(ctx); return nil })
 	group.Go(func() error { r.intake.lacked.keep(ctx); return nil })
 	group.Go(func() error {
-		return env.Heartbeats(ctx, r.duty.ready, obey, r.intake.amend, r.duty.nameLeftovers, r.duty.noteRefusal, dispatcher.Amend)
+		return env.Heartbeats(ctx, r.duty.ready, obey, r.intake.amend, r.duty.nameLeftovers, r.duty.holdUpStart, r.duty.noteRefusal, dispatcher.Amend)
 	})
 	group.Go(func() error {
 		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{
-			wire.ForGrants: r.serveGrants, wire.ForCalls: r.answerCalls, wire.ForSlices: dispatcher.ServeBuilder, wire.ForMenus: r.serveMenu,
+			wire.ForGrants: r.serveGrants, wire.ForCalls: r.answerCalls, wire.ForMenus: r.serveMenu,
+			wire.ForSlices: dispatcher.ServeBuilder, wire.ForStandby: dispatcher.ServeStandby,
 		}, env.AdmitPeer)
 		return nil
 	})

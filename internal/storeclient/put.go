@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
@@ -17,7 +18,7 @@ const (
 	putAttempts = 6
 	// putPause, and the wait for a store to open a file, grow with each attempt.
 	putPause, putOpenTimeout = 100 * time.Millisecond, 500 * time.Millisecond
-	// putBatchBytes are gathered before they are sent, to save packets.
+	// putBatchBytes are gathered before they are sent, to save packets. So few are still in cache when they are sent.
 	putBatchBytes = 512 << 10
 	// sealTimeout covers the sync of a whole segment.
 	sealTimeout = 10 * time.Second
@@ -49,13 +50,14 @@ func (c *Client) PutChecked(ctx context.Context, kind segment.Kind, name uint64,
 	}
 }
 
+var putBatches = sync.Pool{New: func() any { return new([]byte) }}
+
 // put is one attempt of a Put.
 type put struct {
 	client  *Client
 	id      segment.ID
 	check   time.Duration
 	stores  []*conn
-	batch   []byte
 	failure error // of the stores, as opposed to the caller's
 }
 
@@ -65,17 +67,22 @@ func (p *put) run(ctx context.Context, openTimeout time.Duration, write func(add
 	if p.failure = p.open(ctx, openTimeout); p.failure != nil {
 		return p.failure
 	}
+	batch := putBatches.Get().(*[]byte)
+	defer putBatches.Put(batch)
+	*batch = (*batch)[:0]
 	err := write(func(next *parcel.Parcel) error {
-		if p.batch = segment.AppendParcel(p.batch, next); len(p.batch) >= putBatchBytes {
-			p.flush()
-		}
+		*batch = segment.StreamParcel(*batch, next, func(gathered []byte) []byte {
+			if len(gathered) < putBatchBytes {
+				return gathered
+			}
+			return p.send(gathered)
+		})
 		return p.failure
 	})
 	if err != nil {
 		return err
 	}
-	p.batch = segment.AppendEnd(p.batch)
-	p.flush()
+	p.send(segment.AppendEnd(*batch))
 	p.each(func(store *conn) error {
 		store.allow(sealTimeout + p.check)
 		reply, err := store.Reply()
@@ -145,16 +152,16 @@ func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration
 	return nil
 }
 
-// flush sends the batch to the two stores in alternating pieces, so that both work at once.
-func (p *put) flush() {
-	for piece := range slices.Chunk(p.batch, 2*putBatchBytes) {
+// send sends a batch to the two stores in alternating pieces, so that both work at once. It returns the batch emptied.
+func (p *put) send(batch []byte) []byte {
+	for piece := range slices.Chunk(batch, 2*putBatchBytes) {
 		p.each(func(store *conn) error {
 			store.allow(answerTimeout)
 			_, err := store.socket.Write(piece)
 			return err
 		})
 	}
-	p.batch = p.batch[:0]
+	return batch[:0]
 }
 
 // each does a step on both stores, unless one has failed.

@@ -16,3 +16,8 @@ In the same trial all 24 runs passed, in 3.9 to 7.2 s, on a machine that was a l
 **Wrong guess.** I first suspected the new check of fingerprints in each judging process. The trace showed no such wait.
 
 **Cost.** On a crowded machine a node that is slow now and then keeps the warning a little longer.
+
+## When the node that limps is the dispatcher
+
+The same test failed again in CI, with the alarm at about 10 s. The limping node had been the dispatcher. It was replaced after 3.1 s, its successor needed 4.1 s to count three slow attempts, and the monitor then waited 3 s of its own.
+The monitor now waits the 2 s that it asks of any sign against a node, and its unit test expects that. The crew's test is unchanged. This gains one second and no more: the first 7 s are as they were, and the case was too rare to measure again. On a crowded machine the warning now comes a little more readily.

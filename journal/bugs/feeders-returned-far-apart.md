@@ -20,7 +20,7 @@ On real processes, the tester's case now ends with all 1,587 events whole, and t
 
 The cost falls on a site with no spill whose other feeders never return. If the next fill starts with no word from an operator, it needs the memory, and the waiting events become dead time. They used to be incomplete by then. The critical alarm `readout_awaited` stands meanwhile, and advises the mask.
 
-With no spill, a stop that one feeder has reached still waits only 30 s for the others. That wait does hold up the stop, so an unattended site relies on its limit. Both cases are known issues.
+With no spill, a stop that one feeder has reached still waits only 30 s for the others. That wait does hold up the stop, so an unattended site relies on its limit. [Both cases have since been fixed](../giving-up-together.md), and so have the limit for an absent readout's events and the last case below.
 
 ## Dead time that was freed too early
 

@@ -13,8 +13,8 @@
 
 **Cost.** While no readout has had a feeder since it restarted, a block with dead time stays open until the feeders return, the fill ends or an operator closes it.
 
-## What is left
+## What was left
 
-Four of the scripts were then played on 504 seeds, of which 420 were new. Four plays had dead time from before their fault, because the seed's one builder was too slow. One shows a fifth race, which is open.
+Four of the scripts were then played on 504 seeds, of which 420 were new. Four plays had dead time from before their fault, because the seed's one builder was too slow. One shows a fifth race, which has [since been fixed](../giving-up-together.md).
 
-In it, a readout's journal is so slow that it still has the unfed end when the readout restarts once more. The new process opens the fill again, but its feeder never feeds it, so the tail's events are incomplete. We think that the feeder is welcomed in the moment before, and is told that the fill has ended. No script provokes this yet.
+In it, a readout's journal is so slow that it still has the unfed end when the readout restarts once more. The new process opens the fill again, but its feeder never feeds it, so the tail's events are incomplete. We thought that the feeder was welcomed in the moment before, and was told that the fill had ended.

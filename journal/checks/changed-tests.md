@@ -12,7 +12,7 @@ Someone who wrote none of these changes read them, and asked whether each is as 
 
 ## Is the wait for a dead store a limit?
 
-Yes, in both cases that [the promises](../promises.md#waits) name.
+Yes, in both cases that [the promises](../../docs/promises.md#waits) name.
 
 - **After a power cut.** [The two histories](../bugs/a-disk-that-died-in-a-power-cut.md#why-the-wait-is-a-limit) leave the same running disks. I looked for a witness that would tell them apart. A record of each write's intent does not, since an intent with no result is also what the harmless history leaves. A record of each release must be synced before the release, and its disk can come back old too. A rule that writes the store off in one history therefore gives up a last copy in the other.
 - **In a recovery beside an empty store.** [That argument](../a-disk-has-an-identity.md#the-wait-that-stays) holds as written.

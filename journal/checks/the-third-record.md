@@ -19,7 +19,7 @@ Scale, latency, the ladder's thresholds, summaries, buckets and security were no
 ## Finds
 
 - **An edit of histograms left no line in the history.** Six sites showed it. It is fixed.
-- **A `menu switch` that is refused can still change the histograms**, since the file is stored first (seed 9113). That is open, and has no test yet.
+- **A `menu switch` that is refused can still change the histograms**, since the file is stored first (seed 9113). It is [fixed](../live-histograms.md#declarations-travel-apart-from-the-menu).
 - **Histograms can be far off under faults.** One of stage two counted twice its events in seed 9117. Tasks were repeated there, which is the likely cause. In seed 9107, a run had no histograms after 3 s, while events were parked unjudged and the dispatcher hung. The manual allows both, but the judge still rejects 9107.
 
 ## The judge

@@ -102,7 +102,8 @@ func (s *session) list(ctx context.Context, st step, p pkg, binary string) (jobs
 		j := only(part.test).with("-test.parallel=1")
 		j.cores, j.site = max(st.cores, part.cores), true
 		// A local site has as many workers as the machine has cores. It stays that large on its share of them.
-		j.env = []string{fmt.Sprint("GOMAXPROCS=", len(s.cores))}
+		// The race detector's second of sleep at exit would hold the cores after all the site's processes have ended.
+		j.env = []string{fmt.Sprint("GOMAXPROCS=", len(s.cores)), "GORACE=atexit_sleep_ms=0"}
 		jobs = append(jobs, j)
 	}
 	return jobs

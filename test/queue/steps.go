@@ -95,6 +95,7 @@ var clockFree = []string{
 	"internal/harness/production TestControlKeepsNextToNothingOfPastFills",
 	"internal/harness/sitemodel",
 	"internal/mirror",
+	"internal/monitor/changes",
 	"internal/monitor/linerates",
 	"internal/monitor/logbook",
 	"internal/monitor/stuck",

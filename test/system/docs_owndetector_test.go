@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/offline/archive"
@@ -77,7 +78,11 @@ func TestThePageOnOnesOwnDetectorHolds(t *testing.T) {
 		return s.Finish(s.StartAs(s.Path("mine/bin/mine"), command+" --json --run 1 --from file://"+s.Path("mine/tape")), 0)
 	}
 	var events uint64
-	for line := range strings.Lines(read("blocks")) {
+	blocks, noticed := strings.CutPrefix(read("blocks"), flagsNotice(1, time.Time{}))
+	if !noticed {
+		t.Error("the blocks of a copy come with no notice of how new its flags are")
+	}
+	for line := range strings.Lines(blocks) {
 		var b struct{ Events, Saved, Rejected, Incomplete uint64 }
 		if err := json.Unmarshal([]byte(line), &b); err != nil || b.Saved+b.Rejected != b.Events || b.Incomplete > 0 {
 			t.Errorf("%v: %s", err, line)

@@ -1,23 +1,16 @@
 package system
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"net/http"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
-
-	"github.com/getkin/kin-openapi/openapi3"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/sitefile"
-	"valmont.example/kestrel/internal/transport/credentials"
 	"valmont.example/kestrel/test/system/rig"
 )
 
@@ -27,6 +20,7 @@ func TestAnExperimentsRunControlFollowsTheAccelerator(t *testing.T) {
 	if err != nil {
 		t.Skip("the example needs python3")
 	}
+	checkReplies := rig.BuildHelper(t, "test/system/checkreplies")
 	s := rig.New(t)
 	defer s.UpWith(rig.Small)()
 	file, err := sitefile.Load(s.Path("data/site.yaml"))
@@ -54,38 +48,6 @@ func TestAnExperimentsRunControlFollowsTheAccelerator(t *testing.T) {
 	if !slices.Equal(numbers, []ids.Run{400000, 400001, 400011, 400012}) {
 		t.Errorf("the runs are %v", numbers)
 	}
-	checkRepliesAgainstOpenAPI(t, file.Credentials, control)
-}
-
-// checkRepliesAgainstOpenAPI makes every reader's call, and checks each reply or refusal against its published schema.
-func checkRepliesAgainstOpenAPI(t *testing.T, credentialsDir string, control site.Node) {
-	description, err := openapi3.NewLoader().LoadFromFile("../../docs/openapi.json")
-	reader, err2 := credentials.Load(credentialsDir, credentials.Reader)
-	if err := errors.Join(err, err2); err != nil {
-		t.Fatal(err)
-	}
-	client := http.Client{Transport: &http.Transport{TLSClientConfig: reader.ClientTLS()}}
-	defer client.CloseIdleConnections()
-	var answered []string
-	for path, item := range description.Paths.Map() {
-		if !slices.Contains(item.Post.Tags, "readers") {
-			continue
-		}
-		response, err := client.Post("https://"+control.TLSAddr()+path, "application/json", strings.NewReader("{}"))
-		if err != nil {
-			t.Fatal(err)
-		}
-		var reply any
-		err = errors.Join(json.NewDecoder(response.Body).Decode(&reply), response.Body.Close())
-		described := item.Post.Responses.Default()
-		if response.StatusCode == http.StatusOK {
-			described, answered = item.Post.Responses.Status(http.StatusOK), append(answered, path)
-		}
-		if err := errors.Join(err, described.Value.Content["application/json"].Schema.Value.VisitJSON(reply)); err != nil {
-			t.Errorf("%s: %.2000v", path, err)
-		}
-	}
-	if len(answered) < 8 {
-		t.Errorf("only %v were answered", answered)
-	}
+	description, _ := filepath.Abs("../../docs/openapi.json")
+	s.Finish(s.StartAs(checkReplies, fmt.Sprint(description, " ", file.Credentials, " ", control.TLSAddr())), 0)
 }

@@ -72,3 +72,20 @@ func TestHistogramsAreEditedUnderBeamAndOutlastControl(t *testing.T) {
 		t.Errorf("the export says %s", said)
 	}
 }
+
+func TestAnEditOfHistogramsOutlastsControlsDisks(t *testing.T) {
+	t.Parallel()
+	m := rig.StartMachines(t, rig.Small, false)
+	m.Write("mine.yaml", m.Do("menu show")+"\nhistograms: {edited: {of: jets, x: et, bins: [10, 0, 500]}}\n")
+	m.Do("menu switch mine.yaml")
+	m.Do("run stop --drain")
+	m.Kill("control-0")
+	if err := os.RemoveAll(m.Path("data/control-0")); err != nil {
+		t.Fatal(err)
+	}
+	m.StartNode("control-0", "")
+	m.Do("recover")
+	if shown := m.Do("menu show"); !strings.Contains(shown, "edited: {of: jets") {
+		t.Errorf("after the recovery, the menu is:\n%s", shown)
+	}
+}

@@ -32,3 +32,19 @@ func TestAFileThatNamesNoReleaseNeverUndoesAMend(t *testing.T) {
 	}
 	s.Do("run stop --drain")
 }
+
+func TestAStartThatWaitsSaysNothingTwiceAndItsRefusalEditsNoHistogram(t *testing.T) {
+	t.Parallel()
+	s := newReleaseSite(rig.StartMachines(t, rig.Small, false))
+	s.put(1)
+	s.Do("menu switch week1.yaml")
+	s.Do("run stop --drain")
+	s.Kill("readout-0")
+	s.Write("plotted.yaml", s.Do("menu show")+"\nhistograms: {refused: {of: tagger, x: score, bins: [10, 0, 10]}}\n")
+	if out := s.Run("run start --wait 3s --menu plotted.yaml --site site.yaml", 1); strings.Count(out, "runs release week1") != 1 || !strings.Contains(out, "readout-0") {
+		t.Errorf("the start says:\n%s", out)
+	}
+	if shown := s.Do("menu show"); strings.Contains(shown, "refused") {
+		t.Errorf("the start was refused, and the menu is now:\n%s", shown)
+	}
+}

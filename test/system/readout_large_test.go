@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
-	"os/exec"
+	"os"
 	"strings"
 	"syscall"
 	"testing"
@@ -19,9 +19,10 @@ import (
 // The example's fragments have from 0 to 200 KB. A readout and a farm node are killed, and the recording is then played back.
 func TestADriverInGoHasItsLargeFragmentsSavedByteForByte(t *testing.T) {
 	t.Parallel()
+	feeder := rig.BuildHelper(t, "examples/go-feeder")
 	s := rig.New(t)
-	if out, err := exec.Command("go", "build", "-o", s.Path("feeder"), "../../examples/go-feeder").CombinedOutput(); err != nil {
-		t.Fatalf("go build: %v\n%s", err, out)
+	if err := os.Symlink(feeder, s.Path("feeder")); err != nil {
+		t.Fatal(err)
 	}
 	s.Write("m.yaml", "name: m\nstreams: {physics: {priority: protected}}\nlines: [{name: l, stream: physics, sample: 3}]\n")
 	h := s.StartByHand("board_program: [./feeder]\nboards: 4\nevent_bytes: 200000\nrate: 100\nreadout_buffer: 10s\nblock: 500ms\n")

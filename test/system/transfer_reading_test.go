@@ -39,7 +39,7 @@ func answers(s rig.Scratch, run int, source string) map[string]string {
 func expectAnswers(s rig.Scratch, want map[string]string, run int, source string) {
 	for question, got := range answers(s, run, source) {
 		var notice string
-		if strings.HasPrefix(question, "lumi") && strings.HasPrefix(source, "--from") {
+		if (strings.HasPrefix(question, "lumi") || strings.HasPrefix(question, "blocks")) && strings.HasPrefix(source, "--from") {
 			notice = flagsNotice(run, time.Time{})
 		}
 		if got != notice+want[question] || !strings.Contains(want["events"], "sha256") {

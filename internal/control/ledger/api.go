@@ -80,8 +80,13 @@ func (l *Ledger) PutMenu(who string, menu model.Menu, now time.Time) model.Menu 
 	return l.menus.PutMenu(who, menu, now)
 }
 
-func (l *Ledger) NoteHistogramEdit(who, version string, now time.Time) {
-	l.menus.NoteHistogramEdit(who, version, now)
+func (l *Ledger) EditHistograms(who string, edit HistogramEdit, now time.Time) error {
+	return l.menus.EditHistograms(who, edit, now)
+}
+
+func (l *Ledger) FamilyHistograms(family string) (model.FamilyHistograms, bool) {
+	record, edited := l.menus.Histograms[family]
+	return record, edited
 }
 
 func (l *Ledger) Blank() bool { return l.orders.Blank() }

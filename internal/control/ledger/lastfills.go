@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"valmont.example/kestrel/internal/control/ledger/timeline"
@@ -18,20 +19,27 @@ func (qu *queries) RunStarts(number ids.Fill) (starts model.RunStarts) {
 	return starts
 }
 
-// RunsOfLastFills describes the runs of the newest fills, oldest first. It leaves out late runs that began after the stop.
+// RunsOfLastFills describes the runs of the newest fills, fill by fill and oldest first. It leaves out late runs that began
+// after the stop. Any other late run stands with its own fill, although its number may be above those of later fills.
 func (qu *queries) RunsOfLastFills(fills int) (list []model.RunInfo) {
-	var last *timeline.Fill
+	var oldest *timeline.Fill
+	var runs []*timeline.Run
 	for _, r := range slices.Backward(qu.fills.Announced()) {
-		if r.Unasked() && !r.BeforeStop() {
-			continue
-		}
-		if r.OwnFill != last {
-			if last, fills = r.OwnFill, fills-1; fills < 0 {
+		if !r.Unasked() && r.OwnFill != oldest {
+			if fills--; fills < 0 {
 				break
 			}
+			oldest = r.OwnFill
 		}
-		list = append(list, qu.info(r))
+		if !r.Unasked() || r.BeforeStop() {
+			runs = append(runs, r)
+		}
 	}
-	slices.Reverse(list)
+	for _, r := range slices.Backward(runs) {
+		if oldest != nil && r.OwnFill.Number >= oldest.Number {
+			list = append(list, qu.info(r))
+		}
+	}
+	slices.SortStableFunc(list, func(a, b model.RunInfo) int { return cmp.Compare(a.Fill, b.Fill) })
 	return list
 }

@@ -60,6 +60,7 @@ func (l *Ledger) recordKinds(stored map[string][]byte) []recordKind {
 		{persist.RecentPrefix, loads(func(_ string, c *mirror.RecentCommit) error { l.commits.Recent.Load(*c, stored); return nil })},
 		{persist.MemberPrefix, loads(l.members.Load)},
 		{persist.MenuPrefix, loads(func(_ string, m *model.Menu) error { l.menus.Add(*m); return nil })},
+		{bulletin.HistogramsPrefix, loads(l.menus.LoadHistograms)},
 		{catalog.ReleasePrefix, loads(l.releases.Load)},
 		{catalog.PayloadPrefix, loads(l.releases.LoadPayload)},
 		{bulletin.SetPrefix, loads(l.menus.LoadSet)},

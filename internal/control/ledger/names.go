@@ -3,6 +3,7 @@ package ledger
 // These are the names from the ledger's own packages that its callers need. No caller imports those packages.
 
 import (
+	"valmont.example/kestrel/internal/control/ledger/bulletin"
 	"valmont.example/kestrel/internal/control/ledger/catalog"
 	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/control/ledger/roster"
@@ -13,11 +14,12 @@ import (
 )
 
 type (
-	ClockSteps = timeline.ClockSteps
-	Judging    = steering.Judging
-	MaskOrder  = steering.MaskOrder
-	Member     = roster.Member
-	Obstacle   = upkeep.Obstacle
+	ClockSteps    = timeline.ClockSteps
+	HistogramEdit = bulletin.HistogramEdit
+	Judging       = steering.Judging
+	MaskOrder     = steering.MaskOrder
+	Member        = roster.Member
+	Obstacle      = upkeep.Obstacle
 )
 
 const (

@@ -45,3 +45,20 @@ func TestMaskedEventsThatAnEarlierVersionDidNotCountAreNotShownAsNone(t *testing
 		t.Errorf("%d events are masked", got)
 	}
 }
+
+func TestATailThatOpensAfterTheNextFillIsInItsOwnFillsRow(t *testing.T) {
+	r := finishedAt(t, 200)
+	f := r.fills.Get(1)
+	f.StopNs, f.CutShortNs = 4e9, 2e9
+	r.fills.Save(f)
+	r.start("two")
+	r.park(provisional(span(200, 400)), 4, 5)
+	r.drainLate()
+	rows := model.RecordsOfFills(r.RunsOfLastFills(2), nil)
+	if len(rows) != 2 || rows[0].Fill != 2 || rows[1].Events != 400 || rows[1].DeadTime != 200 {
+		t.Errorf("the fills' records are %+v", rows)
+	}
+	if runs := r.RunsOfLastFills(1); len(runs) != 1 || runs[0].Fill != 2 {
+		t.Errorf("the newest fill has the runs %+v", runs)
+	}
+}

@@ -8,7 +8,6 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -226,7 +225,8 @@ func TestAForcedStopReachesTheDispatcherOfAnEndedFill(t *testing.T) {
 	}
 }
 
-func TestOpenBugAClosedBlockBeginsToAwaitFeedersAtItsFillsEnd(t *testing.T) {
+// The dead time is from while a feeder was there, so no readout's giving up has caused it.
+func TestAClosedBlockDoesNotBeginToAwaitFeedersAtItsFillsEnd(t *testing.T) {
 	r := newRig(t, 2)
 	r.fills.Get(1).External = true
 	r.fills.Save(r.fills.Get(1))
@@ -237,6 +237,26 @@ func TestOpenBugAClosedBlockBeginsToAwaitFeedersAtItsFillsEnd(t *testing.T) {
 	r.judgedFrom()
 	before := r.blocks(1)[0]
 	r.endUnfed()
-	openbug.Expect(t, before.State == model.Damaged && !before.AwaitsResults && r.blocks(1)[0].AwaitsResults,
-		"a closed block that awaited nothing begins to await feeders")
+	if after := r.blocks(1)[0]; before.State != model.Damaged || before.AwaitsResults || after.AwaitsResults {
+		t.Errorf("the block was %+v, and is %+v", before, after)
+	}
+}
+
+// Control does not hear the readouts, which may have restarted and given up since they last said that they were fed.
+func TestOldNewsOfAFeederDoesNotLetDeadTimeBeFreed(t *testing.T) {
+	r := newRig(t, 2)
+	r.fills.Get(1).External = true
+	r.fills.Save(r.fills.Get(1))
+	r.cut(1, false)
+	r.readoutsSay(nodeapi.Heartbeat{FedFill: 1})
+	r.readoutsUnheard = true
+	r.pass(30 * time.Second)
+	r.park(graded(parcel.ProvisionalDead, span(0, 100)), 1, 3)
+	if r.judgedFrom(); r.blocks(1)[0].Freeable() {
+		t.Errorf("before the fill's end, the block is %+v", r.blocks(1)[0])
+	}
+	r.endUnfed()
+	if r.judgedFrom(); !r.blocks(1)[0].AwaitsResults {
+		t.Errorf("after the fill's end, the block is %+v", r.blocks(1)[0])
+	}
 }

@@ -52,8 +52,6 @@ type tracker struct {
 	late *model.LateFill
 	// lateIDsSince is when a readout was first seen to have IDs past a late fill's end.
 	lateIDsSince time.Time
-	// refed means that some readout's feeders have returned to a late fill.
-	refed bool
 	dating
 	vote     marks.Vote
 	released ids.Set
@@ -84,6 +82,8 @@ type follower struct {
 	placesSaved     bool          // likewise
 	dropped         wire.Missed   // likewise
 	unfed           bool          // likewise
+	overdue         bool          // likewise
+	resolved        bool          // likewise
 	lacked          ids.Set       // likewise
 	dropsAssumed    bool          // likewise
 	outages         wire.Outages  // likewise
@@ -198,9 +198,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 			f.dating, f.answeredIn = dating{called.Add(-s.Clock.Beam), called.Add(-s.Clock.Age)}, now.Sub(called)
 		}
 	}
-	if t.noteRefed(&s); t.waitsInVain(now, &s, givenUpOn) {
-		s = wire.FillStatus{FillProgress: wire.FillProgress{Ended: true}}
-	}
+	t.endIfGivenUpOn(now, f, &s, givenUpOn)
 	if !f.heard && f.Counts() {
 		t.foundNs = max(t.foundNs, min(s.BeamNs, int64(now.Sub(t.start))))
 	}
@@ -214,6 +212,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
 	f.outages, f.dropsAssumed, f.places, f.placesSaved = s.Outages, s.DropsAssumed, s.Places, s.PlacesSaved
+	f.overdue, f.resolved = s.Overdue, s.Resolved
 	f.unfed, f.lacked, f.Ended = s.Unfed, s.Lacked, s.Ended && (!s.Unfed || !t.fedPast(f))
 	return s.StopBlock
 }

@@ -152,11 +152,8 @@ func (l *lead) judgePeers(now time.Time) {
 	if l.unsure = outnumbered || !l.node.turn.Leading(now); outnumbered {
 		l.outnumberedAt = now // when a cut heals, the rest do not all answer at once
 	}
-	pressure := spillPressure
-	if t != nil && t.awaitsStragglers() { // that wait holds up no stop
-		pressure = lackOfRoom
-	}
-	spillFill, memoryFill := l.fullest(now, t, pressure)
+	spillFill, memoryFill := l.fullest(now, t, lackOfRoom)
+	spillIfSilent, _ := l.fullest(now, t, spillPressure)
 	sure := !l.unsure && now.Sub(l.outnumberedAt) > l.stuckAfter()
 	// Whatever the spills hold, a readout that is back within half of the buffer's time must find its events waiting.
 	graceAgo := now.Add(min(l.stuckAfter()-l.grace(), 0))
@@ -166,6 +163,10 @@ func (l *lead) judgePeers(now time.Time) {
 			p.reached = now
 		}
 		stuck := current != nil && l.stuck(now, current, i)
+		spillFill := spillFill
+		if l.silent(now, i) && t != nil && t.late == nil {
+			spillFill = spillIfSilent
+		}
 		if !l.silent(now, i) || !l.callsForMask(now, i, spillFill, memoryFill) {
 			p.maskDue = time.Time{}
 		} else if p.maskDue.IsZero() {
@@ -227,7 +228,8 @@ func lackOfRoom(f *follower) float64 {
 	return min(spillPressed*f.Load.MemoryFill/unspilledPressed, 1)
 }
 
-// spillPressure is lackOfRoom with a limit in time. The memory of a readout that has ended the fill never fills, and the stop must end.
+// spillPressure is lackOfRoom with a limit in time, for the wait for a readout that does not answer. The memory of one that
+// has ended the fill never fills, and the stop must end. Feeders that are away get no such limit.
 func spillPressure(f *follower) float64 {
 	if f.Ended && f.Load.Age > stragglersWithin && !f.markedLately {
 		return f.Load.SpillFill

@@ -75,6 +75,8 @@ type machine struct {
 	frozen  func() bool
 	delay   time.Duration
 	answers []answer
+	// overdue makes it end a stopped fill as soon as it may, for as long as it is stalled or its feeders are barred.
+	overdue bool
 	// stalled stops its marks, and skew is added to their IDs.
 	stalled    bool
 	deaf       bool // to control
@@ -308,7 +310,7 @@ func (m *machine) mark(fill model.Fill, now time.Time) {
 		m.fills[fill.Number] = &wire.FillProgress{}
 	}
 	p, at := m.fills[fill.Number], now.Sub(fill.Start)
-	if at < 0 || p.Ended || m.stalled {
+	if at < 0 || p.Ended || m.stalled || m.duty.Barred(fill.Number) {
 		return
 	}
 	if stop := max(time.Duration(fill.StopBlock)*fill.Block, (time.Duration(p.BeamNs) + fill.Block - 1).Truncate(fill.Block)); fill.StopBlock != 0 && at >= stop {
@@ -349,6 +351,7 @@ func (r *rig) step(i int, m *machine) {
 		}
 		m.save(r.now)
 		m.duty.Step(r.now)
+		m.endUnfed()
 	}
 	if !r.now.Before(m.stepAt) {
 		m.stepAt = r.now.Add(m.Step(r.now))
@@ -380,6 +383,13 @@ func (r *rig) step(i int, m *machine) {
 		if lacking, err := r.ledger.ReportBlocks(report, r.now); err == nil {
 			m.Reported(report.Fill, lacking)
 		}
+	}
+}
+
+// endUnfed does for the first fill what a feed does whose feeders are overdue.
+func (m *machine) endUnfed() {
+	if m.overdue = m.overdue && (m.stalled || m.duty.Barred(1)); m.overdue && !m.fills[1].Ended {
+		m.fills[1].Ended, _ = m.duty.MayEndUnfed(1)
 	}
 }
 

@@ -115,7 +115,7 @@ func (s *Server) Run(ctx context.Context) {
 				})
 			}
 			gauges.update(s.Env, n, now)
-			if n.turn.Place() < 0 {
+			if !n.turn.Watches() {
 				s.dismissStanding()
 			}
 			for readout, end := n.Callees(now); readout < end; readout++ {

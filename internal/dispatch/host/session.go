@@ -119,7 +119,7 @@ func (s *session) dateOldest(at time.Duration) {
 
 // assign sends every order that has become due.
 func (s *session) assign(now time.Time) {
-	if s.fill != nil && !s.callsRoll(now) && s.lead.mayStamp(now, s.fill) {
+	if s.fill != nil && !s.callsRoll(now) && s.lead.allKnowOfEnd(s.fill) && s.lead.mayStamp(now, s.fill) {
 		s.lead.postponeUnmasks(now, s.fill)
 		s.fixKeptStamps()
 		s.orders = s.dispatcher.Assign(s.beamTime(now), s.orders)

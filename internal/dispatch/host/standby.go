@@ -1,6 +1,6 @@
 package host
 
-// Builders keep a connection open to each host. A host that takes office summons them all on those at once, and
+// Builders keep a connection open to each watcher. One that takes office summons them all on those at once, and
 // dials only the farm nodes that have none.
 
 import (
@@ -58,7 +58,7 @@ func (s *Server) summonStanding(farm []site.Node) (others []site.Node) {
 	return others
 }
 
-// dismissStanding hangs up on the builders that stand by, once this node is no longer a host. The caller holds the lock.
+// dismissStanding hangs up on the builders that stand by, once this node is no longer a watcher. The caller holds the lock.
 func (s *Server) dismissStanding() {
 	for name, conn := range s.standing {
 		_ = conn.Close()

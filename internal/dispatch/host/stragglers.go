@@ -1,7 +1,7 @@
 package host
 
 // A fill can end without its feeders, which may then return minutes apart. Once an event is released, the feeders that have
-// returned drop it, and it can never be whole. So once one readout's feeders are back, its events wait for the other
+// returned drop it, and it can never be whole. So the events that some readouts have wait for the others'
 // feeders. The wait ends when the next fill starts, since the readouts then stop listening for them. It also ends when a
 // readout runs out of room, or when an operator gives up on those feeders.
 
@@ -12,8 +12,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
-// stragglersWithin is how long a late fill's IDs wait for feeders if none has returned, so that the boards may be off, or
-// if an operator has given up on them.
+// stragglersWithin is how long a late fill's IDs wait for feeders at the least, even if an operator has given up on them.
 const stragglersWithin = 30 * time.Second
 
 // stragglersOverdue reports whether a late fill's IDs have waited for that long.
@@ -21,30 +20,28 @@ func (t *tracker) stragglersOverdue(now time.Time) bool {
 	return !t.lateIDsSince.IsZero() && now.Sub(t.lateIDsSince) > stragglersWithin
 }
 
-// awaitsStragglers reports whether some of a late fill's feeders have returned, and no forced stop has given up on the rest.
-func (t *tracker) awaitsStragglers() bool { return t.refed && !t.late.Forced }
-
-// noteRefed records if feeders have brought a readout to a late fill's stop, after it had given up on them.
-func (t *tracker) noteRefed(s *wire.FillStatus) {
-	t.refed = t.refed || t.late != nil && s.Ended && !s.Unfed && len(s.Lacked) > 0 && s.NextID > t.late.Settled()
-}
-
-// givenUpOn reports whether a late fill is to do without a readout's feeders once they are overdue.
+// givenUpOn reports whether an operator has said that a late fill is to do without a readout's feeders.
 func (l *lead) givenUpOn(t *tracker, readout int) bool {
-	return t.late != nil && (!t.awaitsStragglers() || l.masked(t, readout) || l.absent(readout))
+	return t.late != nil && (t.late.Forced || l.masked(t, readout) || l.absent(readout))
 }
 
-// waitsInVain reports whether a readout holds a late fill open for feeders that are given up on, although another
-// readout has long had IDs past the end. Those IDs are then built without it.
-func (t *tracker) waitsInVain(now time.Time, s *wire.FillStatus, givenUpOn bool) bool {
-	switch {
-	case t.late == nil:
-	case s.NextID <= t.late.Settled():
-		return givenUpOn && !s.Ended && t.stragglersOverdue(now)
-	case t.lateIDsSince.IsZero():
+// endIfGivenUpOn treats a late fill as ended on a readout that holds it open for feeders that are given up on, although
+// a readout has long had IDs past the end. Those IDs are then built without the feeders.
+func (t *tracker) endIfGivenUpOn(now time.Time, f *follower, s *wire.FillStatus, givenUpOn bool) {
+	if t.late == nil {
+		return
+	}
+	brought := s.NextID > t.late.Settled()
+	if brought && t.lateIDsSince.IsZero() {
 		t.lateIDsSince = now
 	}
-	return false
+	switch {
+	case !givenUpOn || s.Ended || !t.stragglersOverdue(now):
+	case !brought:
+		*s = wire.FillStatus{FillProgress: wire.FillProgress{Ended: true}}
+	case s.BeamNs == f.BeamNs && !f.markedLately: // its feeders have come, and have left again
+		s.Ended = true
+	}
 }
 
 // awaitsDespiteMask reports whether a fill that was cut short still waits for a readout that was masked only afterwards.

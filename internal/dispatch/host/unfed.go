@@ -20,11 +20,13 @@ type feeding struct {
 	marked bool
 	// fedToNs is how far feeders have taken the fill, without ending it themselves.
 	fedToNs int64
+	// These are as in wire.Regard.
+	someWait, someUnresolved bool
 }
 
-// gaveUp reports whether a readout has ended the fill without its feeders. One whose journal has the stop is not unfed, but
-// its marks show no more that the boards are on.
-func (f *follower) gaveUp() bool { return f.unfed || len(f.lacked) > 0 }
+// gaveUp reports whether a readout has ended the fill without its feeders, or would. One whose journal has the stop is not
+// unfed, but its marks show no more that the boards are on.
+func (f *follower) gaveUp() bool { return f.overdue || f.unfed || len(f.lacked) > 0 }
 
 // askFrom is the block from which the readouts are asked for their boundaries. A readout that is asked from the stop's
 // takes the others to be fed, and waits for its own feeders without a limit. So that is avoided if they have given up.
@@ -43,7 +45,7 @@ func (t *tracker) askFrom() uint64 {
 
 // awaits reports whether a readout must not end the fill for lack of its feeders.
 func (t *tracker) awaits(f *follower) bool {
-	return t.awaitsFirstMark(f) || t.fedPast(f) || t.feeding.unheard && f.heard && !f.Mute && !f.unfed
+	return t.awaitsFirstMark(f) || t.fedPast(f) || t.feeding.unheard && f.heard && !f.Mute && !f.unfed && !f.resolved
 }
 
 // awaitsFirstMark reports whether another readout's events wait for one that has no mark yet.
@@ -66,6 +68,9 @@ func (l *lead) noteFed(now time.Time, t *tracker) {
 			continue
 		}
 		known.unheard = known.unheard || !f.heard || l.silent(now, i)
+		if !f.Ended && !f.unfed {
+			known.someWait, known.someUnresolved = known.someWait || f.heard && !f.overdue, known.someUnresolved || !f.resolved
+		}
 		if f.gaveUp() || f.BeamNs == 0 {
 			continue
 		}
@@ -95,4 +100,15 @@ func (t *tracker) builtUnfed() (unfed ids.Set) {
 		}
 	}
 	return unfed.Within(ids.Range{First: t.vote.Boundaries[0], End: t.vote.NextID})
+}
+
+// allKnowOfEnd reports whether a fill's IDs may be given out. A readout that has yet to hear that some are asked for again
+// would tell a builder that they are released or lost.
+func (l *lead) allKnowOfEnd(t *tracker) bool {
+	for i := 0; t.late != nil && len(t.late.Unfed) > 0 && i < len(t.readouts); i++ {
+		if !t.readouts[i].heard && !l.skipped(i) {
+			return false
+		}
+	}
+	return true
 }

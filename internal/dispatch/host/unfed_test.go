@@ -19,7 +19,11 @@ func TestAStopWaitsForAnUnfedReadoutOnlyIfOtherFeedersHaveReachedIt(t *testing.T
 		r.run(time.Second)
 		r.stopRun()
 		r.run(10 * time.Second)
-		if may, holdsUpStop := r.machines[2].duty.MayEndUnfed(1); may == othersFed || holdsUpStop != othersFed {
+		for _, m := range r.machines {
+			m.overdue = true
+		}
+		r.run(3 * time.Second)
+		if _, holdsUpStop := r.machines[2].duty.MayEndUnfed(1); r.ledger.Runs()[0].Ended == othersFed || holdsUpStop != othersFed {
 			t.Errorf("with the others fed %v, the readout may end the fill: %[1]v", othersFed)
 		}
 	}
@@ -65,7 +69,7 @@ func endUnfed(t *testing.T, readouts int) *rig {
 	r.stopRun()
 	r.run(2 * time.Second)
 	for _, m := range r.machines[:readouts] {
-		m.fills[1].Ended, _ = m.duty.MayEndUnfed(1)
+		m.overdue = true
 	}
 	r.run(2 * time.Second)
 	return r
@@ -73,13 +77,44 @@ func endUnfed(t *testing.T, readouts int) *rig {
 
 func TestAFillThatReadoutsEndUnfedOneByOneStillAwaitsItsFeeders(t *testing.T) {
 	r := endUnfed(t, 2)
-	r.machines[2].fills[1].Ended, _ = r.machines[2].duty.MayEndUnfed(1)
+	r.machines[2].overdue = true
 	r.run(3 * time.Second)
 	for i, m := range r.machines {
 		if state, _ := m.duty.State(); !r.ledger.Runs()[0].Ended || state.Awaited() != 1 || state.Fills[0].Abandoned {
 			t.Errorf("readout %d holds %+v", i, state.Fills)
 		}
 	}
+}
+
+func TestNoReadoutEndsUnfedWhileAnotherStillWaitsForItsFeeders(t *testing.T) {
+	r := endUnfed(t, 2)
+	r.run(10 * time.Second)
+	for i, m := range r.machines {
+		if m.fills[1].Ended || m.duty.Barred(1) {
+			t.Errorf("readout %d has given up", i)
+		}
+	}
+}
+
+// The last readout's disk hangs as it resolves to give up, and a new process gets its feeder.
+func TestReadoutsReconsiderIfOneHasNotSavedThatItGivesUp(t *testing.T) {
+	r := endUnfed(t, 2)
+	last := r.machines[2]
+	last.overdue, last.diskHangs = true, true
+	r.run(2 * time.Second)
+	if first := r.machines[0]; first.fills[1].Ended || !first.duty.Barred(1) {
+		t.Errorf("readout 0 has ended: %v, and bars its feeders: %v", first.fills[1].Ended, first.duty.Barred(1))
+	}
+	r.kill(2)
+	last.diskHangs, last.writing = false, false
+	r.start(2)
+	for _, m := range r.machines {
+		m.stalled = false
+	}
+	if span := r.finish(1); span.Len() < 4500 {
+		t.Errorf("a run that was stopped after 4.5 s has %v", span)
+	}
+	r.wantAllWhole(1)
 }
 
 func TestAReadoutTakesBackAnUnfedEndIfOtherFeedersReturn(t *testing.T) {
@@ -104,18 +139,6 @@ func (b aged) Progress(fill ids.Fill, fromBlock uint64, count int) (wire.FillPro
 	return p, open
 }
 
-func TestWithNoSpillAReturnedFeedersEventsWaitForTheOtherFeeders(t *testing.T) {
-	for apart, waits := range map[time.Duration]bool{stragglersWithin / 3: true, stragglersWithin + 5*time.Second: false} {
-		r := endUnfed(t, 0)
-		first := r.machines[2]
-		first.duty.Buffers, first.stalled, first.spillFill, first.memoryFill = aged{first}, false, 1, 0.1
-		r.run(apart)
-		if spoiled := r.ids(1, without(0)); (len(spoiled) == 0) != waits {
-			t.Errorf("%v after one feeder's return, %v have been built without the others", apart, spoiled)
-		}
-	}
-}
-
 func TestWithNoSpillASuccessorWaitsForTheOtherFeedersToo(t *testing.T) {
 	r := endUnfed(t, 0)
 	first := r.machines[2]
@@ -124,12 +147,13 @@ func TestWithNoSpillASuccessorWaitsForTheOtherFeedersToo(t *testing.T) {
 	host := r.dispatchers()[0]
 	r.kill(host)
 	r.start(host)
-	r.run(stragglersWithin / 3)
+	r.run(2 * stragglersWithin)
 	if spoiled := r.ids(1, without(1)); len(spoiled) > 0 {
 		t.Errorf("%v have been built without the other feeders", spoiled)
 	}
-	if r.run(stragglersWithin); len(r.ids(1, without(1))) == 0 {
-		t.Error("the wait does not end")
+	r.mask(true, 0, 1, 2, 3)
+	if r.run(5 * time.Second); !r.ledger.Runs()[0].Ended || r.ids(1, all).Span().Len() < 4500 {
+		t.Errorf("a mask does not end the wait, and %v are built", r.ids(1, all))
 	}
 }
 
@@ -189,6 +213,18 @@ func TestATailWaitsForAReadoutThatWasMaskedAfterItsFill(t *testing.T) {
 		r.run(3 * time.Second)
 		if built, spoiled := r.ids(1, all).Span(), r.ids(1, without(2)); built.End < ended+3000 || (len(spoiled) == 0) != whole {
 			t.Errorf("with its feeder %v late, the tail is %d to %d, and %v were built without it", apart, ended, built.End, spoiled)
+		}
+	}
+}
+
+func TestASuccessorNeverSaysThatAllAreOverdueWhileOneStillWaits(t *testing.T) {
+	r := endUnfed(t, 2)
+	r.kill(0)
+	r.start(0)
+	for end := r.now.Add(3 * time.Second); r.now.Before(end); {
+		r.run(ms)
+		if regard, _ := r.machines[1].duty.Regard(r.now); !regard.SomeWait || !regard.SomeUnresolved {
+			t.Fatalf("the readout is told %+v", regard)
 		}
 	}
 }

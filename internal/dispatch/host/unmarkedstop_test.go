@@ -31,14 +31,10 @@ func TestAStopEndsAfterAPowerCutThoughAReadoutHasNoMark(t *testing.T) {
 		r.run(2 * time.Second)
 		r.stopRun()
 		r.run(30 * time.Second)
-		for range 60 {
-			for _, m := range r.machines[:3] {
-				if may, _ := m.duty.MayEndUnfed(1); may {
-					m.fills[1].Ended = true
-				}
-			}
-			r.run(time.Second)
+		for _, m := range r.machines[:3] {
+			m.overdue = true
 		}
+		r.run(time.Minute)
 		if !r.ledger.Runs()[0].Ended {
 			regard, _ := r.machines[2].duty.Regard(r.now)
 			t.Errorf("with no mark on %v, the run has not ended 90 s after the stop; readout 2 is %+v", blank, regard)

@@ -41,7 +41,8 @@ type limit struct {
 	resource
 	perS float64
 	// measured is the seconds over which it is averaged, and unmet is the seconds since it last held work up.
-	measured, unmet float64
+	// age is the seconds for which results have come since it was first met.
+	measured, unmet, age float64
 }
 
 // sums describes a stretch of time and the attempts that ended in it. Times are in seconds.
@@ -94,6 +95,8 @@ type capacity struct {
 	measured bool
 	// builders is the number of builders that are present.
 	builders float64
+	// overloaded means that the ladder is in use.
+	overloaded bool
 	// delay is the part of an attempt's wait for a readout that is proven to be no queue.
 	delay time.Duration
 
@@ -161,7 +164,7 @@ func (c *capacity) unmeasuredSinceOutage(now time.Duration) bool {
 // Results come in bursts as far apart as a typical attempt lasts, so a measurement covers that time.
 func (c *capacity) tick(elapsed, typical time.Duration, builders float64, working, pressed, overloaded bool) {
 	f, memory := &c.fresh, min(max(typical, c.timing.Buffer/8), c.timing.Park).Seconds()
-	if c.builders = builders; working {
+	if c.builders, c.overloaded = builders, overloaded; working {
 		c.blocked += elapsed
 	}
 	if c.flowed += elapsed; c.blocked > c.timing.Patience {
@@ -200,16 +203,20 @@ func (c *capacity) followLinks(elapsed float64) {
 
 // revise moves the limits on by so many seconds. Limits that are not met are forgotten, unless they are still needed.
 func (c *capacity) revise(elapsed float64, needed bool) {
-	bottleneck, met := c.bottleneck(), c.pressed() && c.recent.done.events > 0
+	bottleneck := c.bottleneck()
+	met := c.pressed() && c.recent.done.events > 0 && c.queuesAt(bottleneck)
 	if !met && !needed {
 		c.limits = slices.DeleteFunc(c.limits, func(l limit) bool {
 			return l.kind != model.ReadoutResource || c.machines.all[l.machine].last == 0
 		})
 	}
 	if met && c.limitOf(bottleneck) == nil {
+		// The first results of a shortage are those that got past it, and may blame anything.
+		c.limits = slices.DeleteFunc(c.limits, c.tentative)
 		c.limits = append(c.limits, limit{resource: bottleneck})
 	}
 	for i := range c.limits {
+		c.limits[i].age += min(elapsed, c.timing.Park.Seconds()/8)
 		switch l := &c.limits[i]; {
 		case l.kind == model.ReadoutResource && c.machines.all[l.machine].sending > 0: // followLinks moves it
 		case met && l.resource == bottleneck:
@@ -220,6 +227,26 @@ func (c *capacity) revise(elapsed float64, needed bool) {
 			l.unmet += elapsed
 			l.perS = max(l.perS*(1+forgetting*min(1+l.unmet, mostForgetting)*elapsed), c.shown(l.resource))
 		}
+	}
+}
+
+// tentative reports whether a limit is new, and nothing but a few results speaks for it.
+func (c *capacity) tentative(l limit) bool {
+	m := &c.machines.all[l.machine]
+	return l.age < c.timing.Park.Seconds() && (l.kind != model.ReadoutResource || m.last == 0 && !m.standsOut && !m.holdsUp)
+}
+
+// queuesAt reports whether work is seen to wait at the bottleneck itself. Otherwise the site may deliver little only because the
+// beam is rising, or because the window is small, and that says nothing of any limit.
+func (c *capacity) queuesAt(r resource) bool {
+	const leastStoresBusy, leastShareOfWaits = 0.25, 0.25
+	switch m := &c.machines.all[r.machine]; r {
+	case theFarm: // it is blamed only for its builders' busy time
+		return true
+	case theStores:
+		return c.storesBusy() > leastStoresBusy
+	default:
+		return m.standsOut || m.holdsUp || m.waited > leastShareOfWaits*c.machines.waited || len(c.machines.all) <= fewMachines
 	}
 }
 
@@ -348,6 +375,9 @@ func (c *capacity) bottleneck() resource {
 	if i := slices.IndexFunc(c.machines.all, func(m machine) bool { return m.standsOut }); i >= 0 && !c.machines.all[c.machines.slowest].standsOut {
 		return resource{model.ReadoutResource, i} // the attempts that wait for it have not ended yet
 	}
+	if i := c.machines.holdingUp(); i >= 0 {
+		return resource{model.ReadoutResource, i}
+	}
 	farm, stores, readout := max(c.farmBusy(), ratio(c.recent.unseen, c.recent.took)), c.storesBusy(), c.waiting()
 	readout = max(readout-ratio(c.delay.Seconds()*c.recent.slices, c.recent.building), 0)
 	if m := &c.machines.all[c.machines.slowest]; m.dedicated && m.queues() {
@@ -372,7 +402,11 @@ func (c *capacity) seconds(l limit, w work) float64 {
 
 // time is how many seconds some work keeps the scarcest resource busy.
 func (c *capacity) time(w work) float64 {
-	longest := c.load(theFarm, c.farmBusy(), w)
+	var longest float64
+	// Builders that wait for a readout seem busy until those attempts have ended. That is no reason to climb, but nor is the wait one to come down.
+	if c.overloaded || c.machines.holdingUp() < 0 {
+		longest = c.load(theFarm, c.farmBusy(), w)
+	}
 	for _, l := range c.limits {
 		longest = max(longest, c.seconds(l, w))
 	}

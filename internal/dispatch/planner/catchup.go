@@ -112,7 +112,7 @@ func (pl *Planner) catchUpWaits(now time.Duration) bool {
 // the site is no longer as the predecessor knew it, and the dispatcher's own measurements take over.
 func (pl *Planner) followCatchUp(now time.Duration, b backlog) {
 	if c := &pl.catchUp; c.begun && !c.over {
-		caughtUp := pl.flow.typical > 0 && b.unfinished <= apart*pl.usualInFlight()+2*c.sliceEvents()
+		caughtUp := pl.flow.typical > 0 && b.queued <= 2*c.sliceEvents() && b.unfinished <= apart*pl.usualInFlight()+2*c.sliceEvents()
 		c.over = caughtUp || pl.ladder.overloaded || now-c.began > pl.timing.Buffer
 	}
 }

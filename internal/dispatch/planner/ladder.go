@@ -26,8 +26,9 @@ const (
 const (
 	// tolerance is the error that is allowed for in a measured capacity, so that noise does not move the ladder.
 	tolerance = 0.05
-	// No step is taken until the backlog is calmBacklogs times what the site has in flight when calm.
-	calmBacklogs = 2.5
+	// No step is taken until the backlog is calmBacklogs times what the site has in flight when calm. It must also take
+	// calmReaches times the memory that the site's highest rate would keep in flight.
+	calmBacklogs, calmReaches = 2.5, 3
 	// sameCapacity is the share by which two steps may differ and still count as carrying the same.
 	sameCapacity = 0.005
 )
@@ -169,8 +170,18 @@ type backlog struct {
 	unfinished, queued float64
 	// reach is the events from the oldest of them to the head. A ring is free only up to that one.
 	reach float64
-	// room is the events that the readouts' memory holds.
+	// room is the events that the readouts' memory holds, but no more than come in Timing.Buffer.
 	room float64
+}
+
+// inWholeMemory is b with all the room that the memory has. Under a light beam that lasts longer than Timing.Buffer.
+// A farm that is short because builders are missing seldom recovers within that time, so it gets no more room.
+func (pl *Planner) inWholeMemory(b backlog) backlog {
+	if c := &pl.capacity; c.builders < (1-2*tolerance)*float64(c.machines.farmNodes) && c.load(theFarm, c.farmBusy(), wholeEvent.times(pl.rate)) > 1 {
+		return b
+	}
+	b.room = min(max(pl.rate, pl.config.Rate)*pl.timing.Buffer.Seconds(), pl.memory.room)
+	return b
 }
 
 func (pl *Planner) backlog(now time.Duration) backlog {
@@ -207,8 +218,9 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 	}
 	pl.weighSpill(now, b, whole)
 	losing := now+t.Park < pl.memory.losingUntil
+	cornered := pl.behind(b, mostBacklog) && b.unfinished > allowedBacklog*b.room && pl.capacity.eventsPerS() < pl.rate && !pl.spills.absorbs
 	switch {
-	case losing && working > t.Buffer/2+t.Park: // dead time that no outage explains outweighs any measurement
+	case (losing || cornered) && working > t.Buffer/2+t.Park: // dead time that no outage explains outweighs any estimate, even just before it begins
 		l.overloaded = true
 	case l.overloaded:
 		l.overloaded = whole < pl.rate*(1+tolerance) || b.queued > heldBacklog*b.room
@@ -220,6 +232,8 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 	}
 	switch {
 	case pl.retrying(now, b, whole), !l.overloaded:
+		l.at = 0
+	case !losing && b.reach <= mostBacklog*b.room && whole > pl.rate*(1+2*tolerance): // nothing is shed only to make a backlog shrink faster
 		l.at = 0
 	case l.parked.trying:
 		l.at = l.topJudging()
@@ -249,10 +263,11 @@ func (pl *Planner) outgrowsMemory(b backlog, shortfall float64, lasted time.Dura
 	if pl.needsCertainty(lasted) {
 		least = sureBacklog
 	}
-	ahead, allowed := max(pl.timing.Park.Seconds(), pl.capacity.time(pl.inFlight)), pl.safe(b, absorbedBacklog)
+	held := pl.inWholeMemory(b)
+	ahead, allowed := max(pl.timing.Park.Seconds(), pl.capacity.time(pl.inFlight)), pl.safe(held, absorbedBacklog)
 	// Parking loses nothing, so there is no reason to put it off.
 	if parks := pl.carries(step{parking: parkAll}) > pl.carries(step{}); parks || pl.explained() || lasted > pl.timing.Buffer*5/8 {
-		ahead, allowed = (lasted + pl.timing.Park).Seconds(), pl.safe(b, allowedBacklog)
+		ahead, allowed = (lasted + pl.timing.Park).Seconds(), pl.safe(held, allowedBacklog)
 	}
 	expected := max(pl.coming(b), b.unfinished) + shortfall*ahead
 	return pl.behind(b, least) && expected > allowed
@@ -261,7 +276,8 @@ func (pl *Planner) outgrowsMemory(b backlog, shortfall float64, lasted time.Dura
 // behind reports whether the backlog reaches back over a share of the memory, and is well beyond what the site has in flight when calm.
 func (pl *Planner) behind(b backlog, share float64) bool {
 	usual := max(calmBacklogs*pl.flow.calm.Seconds(), 1.5*pl.delay().Seconds())
-	return b.reach > share*b.room && b.unfinished > min(pl.rate*usual, sureBacklog*b.room)
+	share = max(share, min(calmReaches*pl.flow.calm.Seconds()/pl.timing.Buffer.Seconds(), sureBacklog))
+	return b.reach > share*pl.inWholeMemory(b).room && b.unfinished > min(pl.rate*usual, sureBacklog*b.room)
 }
 
 // needsCertainty reports whether a shortage that has lasted for so long must show in a long backlog before it counts.
@@ -270,6 +286,8 @@ func (pl *Planner) needsCertainty(lasted time.Duration) bool {
 	switch {
 	case pl.config.SpillBytes > 0 && s.competes && !s.lagged && s.fill < spillFull && !pl.readoutLacksProcessor():
 		return true // the spill is held only for the farm's sake, and makes a longer wait safe
+	case pl.catchUp.on() && !c.machines.onLinks():
+		return true // the backlog is from the handover, and the first results are few
 	case c.flowing() || c.machines.onLinks():
 		return false
 	}

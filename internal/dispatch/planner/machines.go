@@ -32,6 +32,8 @@ type machine struct {
 	waited, fresh float64
 	// lagging is how long builders are waiting for it, if that is far longer than for most, and otherwise 0.
 	lagging time.Duration
+	// holdsUp means that many builders wait for it, for far longer than they did while the site kept up. It may have paused, or have a queue.
+	holdsUp bool
 	// standsOut means that this wait looks like a queue, and not like a delay. sending is then the whole events a second
 	// that builders receive from it, or 0 if that is not known.
 	standsOut bool
@@ -134,6 +136,17 @@ func (m *machines) fold(kept float64) {
 		}
 		m.waited += each.waited
 	}
+}
+
+// holdingUp is the machine that holds the builders up for longest, or -1 if none does.
+func (m *machines) holdingUp() int {
+	longest := -1
+	for i := range m.all {
+		if m.all[i].holdsUp && (longest < 0 || m.all[i].lagging > m.all[longest].lagging) {
+			longest = i
+		}
+	}
+	return longest
 }
 
 // onLinks reports whether builders are measuring some machine's speed on their links.

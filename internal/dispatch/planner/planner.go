@@ -5,14 +5,16 @@
 // It works by five rules:
 //
 //  1. Measure (capacity.go, laggards.go). While work waits, what the site delivers is the limit of the resource at which attempts
-//     spend their time. costs.go converts that limit into what each step would carry.
-//  2. Keep queues short (window.go). The work in flight is bounded by the time that it takes at that limit. delay.go allows for a
-//     readout that only answers late and for stray late packets, and catchup.go paces a successor's backlog.
+//     are seen to queue. costs.go converts that limit into what each step would carry.
+//  2. Keep queues short (window.go). The work in flight is bounded by the time that it takes at that limit. It may always be what
+//     the beam needs, unless a readout is seen to send from a long queue. delay.go allows for a readout that only answers late
+//     and for stray late packets, and catchup.go paces a successor's backlog.
 //  3. Climb late (ladder.go). The readouts' memory absorbs a shortage first, and then their spills (spill.go). The ladder is climbed
 //     when the backlog is well past its calm size, and would outgrow about half of the memory before a step could act. A slow
 //     readout is first fetched last (last.go).
-//  4. Take the lowest step that carries the beam and brings the backlog down to a quarter of the memory. A filling buffer can
-//     raise the level (buffer.go) and limits parking (parking.go). Dead time comes only when a memory is nearly full (memory.go).
+//  4. Take the lowest step that carries the beam and brings the backlog down to a quarter of the memory, or that loses nothing
+//     and has a tenth to spare. A filling buffer can raise the level (buffer.go) and limits parking (parking.go). Dead time comes
+//     only when a memory is nearly full (memory.go).
 //  5. Believe a trial over an estimate. The lowest step is tried when its estimate is in doubt (retry.go), whole slices show
 //     whether a readout has recovered (probe.go), and prescales are tried when parking falls behind (parkedspeed.go).
 //
@@ -35,6 +37,7 @@ const tickEvery = 10 * time.Millisecond
 type Config struct {
 	Timing                  timing.Timing
 	Readouts, EventBytes    int
+	Rate                    float64
 	SpillBytes, BufferBytes int64
 	ProtectedReserve        time.Duration
 	Nodes                   []site.Node

@@ -77,10 +77,23 @@ func (pl *Planner) inLull(now time.Duration) bool {
 	return false
 }
 
+// hindersProbe reports whether a probe would add to a queue at the machines that are fetched last, or a long wait for
+// another would hide that queue.
+func (c *capacity) hindersProbe() bool {
+	r := c.bottleneck()
+	switch m := &c.machines.all[r.machine]; {
+	case r.kind != model.ReadoutResource:
+		return false
+	case m.last == 0:
+		return m.holdsUp
+	}
+	return c.pressed() && c.queuesAt(r)
+}
+
 // judgeProbe ends a round when its time is up, and begins the next.
 func (pl *Planner) judgeProbe(now time.Duration) {
 	p, c, round := &pl.ladder.probe, &pl.capacity, pl.timing.Park
-	if pl.inLull(now) || !pl.step().last || c.pressed() && c.bottleneck() != theFarm || !c.measured { // a probe must not add to a queue
+	if pl.inLull(now) || !pl.step().last || c.hindersProbe() || !c.measured {
 		*p = probe{ends: now + round/2}
 	}
 	queued := func(m machine) bool {

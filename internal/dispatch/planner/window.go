@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/timing"
@@ -10,6 +11,10 @@ import (
 
 // leastInFlight is how many attempts may be open, however slow the site is.
 const leastInFlight = 2 * timing.Depth
+
+// These are multiples of the work that a calm site has in flight. A readout's limit holds nothing back below leastWindow, and
+// results that are only getting later hold nothing back below leastEarlyWindow.
+const leastWindow, leastEarlyWindow = 2, 1.5
 
 // sharedBusyAbove is the load of a shared machine from which the work in flight is bounded by its throughput.
 const sharedBusyAbove = 0.6
@@ -61,16 +66,24 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 			// allowed for generously, because holding work back from a readout that only answers late lowers the throughput.
 			allowed = min(longest/3+3*pl.delay(), longest+pl.delay()) + elsewhere
 		}
-		if c.seconds(l, pl.inFlight) > allowed.Seconds() {
+		if c.seconds(l, pl.inFlight) > allowed.Seconds() && (l.resource == theStores || !pl.belowWindow(leastWindow)) {
 			return false
 		}
 	}
 	// Results that keep coming, later and later, show a queue before its limit is measured. Whatever joins it is built at the present step.
-	if !pl.ladder.overloaded && f.waited+f.writing > pl.timing.Patience/8 && c.flowing() {
+	if !pl.ladder.overloaded && f.waited+f.writing > pl.timing.Patience/8 && c.flowing() && !pl.belowWindow(leastEarlyWindow) {
 		return pl.inFlight.events < min(c.eventsPerS(), pl.trend.eventsPerS())*(longest+pl.delay()+max(f.typical-f.waited-f.writing, 0)).Seconds()
 	}
 	// A limit that is not yet known is not met with more than the site has been seen to take.
 	return pl.rate == 0 || pl.inFlight.events < max(pl.rate, c.eventsPerS())*(longest+pl.delay()+max(f.typical-f.waited, pl.Inherited())).Seconds()
+}
+
+// belowWindow reports whether less is in flight than so many times what a calm site has, while no readout is seen to send steadily
+// from a long queue. What was last delivered must then hold nothing back, since it would only confirm itself.
+func (pl *Planner) belowWindow(times float64) bool {
+	calm := max(pl.flow.calm, pl.Inherited())
+	queues := func(m machine) bool { return m.standsOut && m.lagging > calm*3/4 }
+	return pl.inFlight.events < times*pl.rate*calm.Seconds() && !pl.SharesBusyProcessors() && !slices.ContainsFunc(pl.capacity.machines.all, queues)
 }
 
 // HasRoomForSpilled reports whether one more slice of spilled events would leave the beam a short queue. Twice the

@@ -21,10 +21,11 @@ type signs struct {
 	staleUntil time.Time
 }
 
-// giveUpRival ends the wait for the rival.
-func (t *Turn) giveUpRival(now, staleUntil time.Time) {
+// giveUpRival ends the wait for the rival. Only a call from now on shows that it lives, since the network may have held up
+// one of its last for some readout.
+func (t *Turn) giveUpRival(now time.Time) {
 	silent := now.Add(-t.calls.Silence)
-	t.rivalAt, t.satisfiedAt, t.signs.staleUntil = silent, silent, staleUntil
+	t.rivalAt, t.satisfiedAt, t.signs.staleUntil = silent, silent, now
 }
 
 // hearHangUp records a readout's report that the rival has hung up, and reports whether a second is needed.
@@ -36,7 +37,7 @@ func (t *Turn) hearHangUp(now time.Time, readout int, calledAt time.Time) (ask b
 	switch first := now.Sub(s.hungUpAt) > t.calls.Silence; {
 	case !t.Watches() || !t.rivalLives(now) || t.rivalAt.Sub(calledAt) > t.calls.Every:
 	case t.readouts == 1 || !first && readout != s.hungUpOn:
-		t.giveUpRival(now, now)
+		t.giveUpRival(now)
 	case first:
 		s.hungUpOn, s.hungUpAt = readout, now
 		return true
@@ -59,7 +60,7 @@ func (t *Turn) HearSentinel(now time.Time, sentinel int, asked time.Time) {
 	}
 	if !t.dispatching && t.rivalWorks(now) && t.lag.ample(now) && now.Sub(s.hastyAt) >= firstRest {
 		s.hastyAt = now
-		t.giveUpRival(now, now.Add(-timing.SentinelSilence/2))
+		t.giveUpRival(now)
 		t.decide(now)
 	}
 }

@@ -26,9 +26,6 @@ import (
 )
 
 const (
-	// Watchers is how many nodes at the front of the line watch all the readouts. Each of the rest watches only
-	// its own. Only watchers take over from a dispatcher that lacks builders, since the whole farm may be down.
-	Watchers = 3
 	// trial is how long a challenger has to win the builders over from the dispatcher that it challenges.
 	trial = 500 * time.Millisecond
 	// After a challenge, a node rests before it makes another. The rest doubles with each challenge, and goes back to
@@ -65,6 +62,8 @@ type Turn struct {
 	// rival is the best other dispatcher that the readouts name, and rivalAt its last known call.
 	rival   wire.Claim
 	rivalAt time.Time
+	// rivalSince is when this node first heard of that rival.
+	rivalSince time.Time
 	// satisfiedAt is the last sign of a dispatcher that this node need not replace.
 	satisfiedAt time.Time
 	signs       signs
@@ -106,7 +105,7 @@ func (t *Turn) WatchAnew(now time.Time) { t.satisfiedAt = now }
 func (t *Turn) Place() int { return t.place }
 
 // Watches reports whether the node calls all the readouts while it does not dispatch.
-func (t *Turn) Watches() bool { return t.place >= 0 && t.place < Watchers }
+func (t *Turn) Watches() bool { return t.place >= 0 && t.place < timing.Watchers }
 
 // Dispatching reports whether the node calls the readouts as a dispatcher, and takes builders.
 func (t *Turn) Dispatching() bool { return t.dispatching }
@@ -200,7 +199,7 @@ func (t *Turn) hearOf(now time.Time, claim wire.Claim, calledAt time.Time) {
 		return
 	}
 	if !same {
-		t.signs.staleUntil = time.Time{}
+		t.signs.staleUntil, t.rivalSince = time.Time{}, now
 	}
 	t.rival, t.rivalAt = claim, calledAt
 	// A dispatcher that is new and earlier in line gets one more wait in which to find its builders.
@@ -308,10 +307,16 @@ func (t *Turn) begin() {
 // each summons. Without a summons, builders would stay with a hung dispatcher until they timed out, and with a slow one
 // for ever.
 func (t *Turn) SummonsDue(now time.Time) bool {
-	due := t.dispatching && t.means.Readouts && (!t.rivalWorks(now) || t.onTrial(now)) &&
+	due := t.dispatching && t.means.Readouts && (!t.rivalWorks(now) && !t.rivalIsStarting(now) || t.onTrial(now)) &&
 		(t.summonedAt.IsZero() || !t.means.Builders && now.Sub(t.summonedAt) >= summonAgainAfter)
 	if due || t.means.Builders && !t.summonedAt.IsZero() { // builders that leave have most likely gone to a successor
 		t.summonedAt = now
 	}
 	return due
+}
+
+// rivalIsStarting reports whether a node earlier in line has only just taken over too. A summons from this one would take
+// the builders away from it, and cost a second handover.
+func (t *Turn) rivalIsStarting(now time.Time) bool {
+	return t.outranked(now) && t.rival.Place < t.place && now.Sub(t.rivalSince) < t.calls.Silence
 }

@@ -216,7 +216,7 @@ func TestOnALargeSiteAReadoutLeavesAHostTimeToTakeOver(t *testing.T) {
 	calls := timing.CallsFor(many, 2*time.Second)
 	n := newNode(firstHost)
 	n.Turn = New(n.now, wire.Candidate{Index: 1}, many, calls, 284*ms)
-	n.SetPlace(n.now, Watchers)
+	n.SetPlace(n.now, timing.Watchers)
 	n.run(time.Second, wire.Status{Following: firstHost})
 	silentFor := func(quiet, until time.Duration) {
 		for ; quiet < until; quiet += 10 * ms {
@@ -229,5 +229,32 @@ func TestOnALargeSiteAReadoutLeavesAHostTimeToTakeOver(t *testing.T) {
 	}
 	if silentFor(hostHeard, 700*ms); n.tenure != 1 {
 		t.Error("it did not take over")
+	}
+}
+
+// The successor asks every readout at once, so it finds the one at which the network held up the last call.
+func TestAHungDispatchersDelayedCallDoesNotUnseatItsSuccessor(t *testing.T) {
+	n := watcher()
+	n.watchSentinels(150*ms, 0, 1)
+	if n.hear(wire.Status{Following: firstHost, Quiet: 40 * ms}); !n.Dispatching() {
+		t.Fatal("it yielded to a call from before it took over")
+	}
+	if n.run(20*ms, wire.Status{Following: firstHost}); n.Dispatching() {
+		t.Error("it did not yield to a dispatcher that calls again")
+	}
+}
+
+func TestAReadoutLeavesTheBuildersToAHostThatHasJustTakenOverToo(t *testing.T) {
+	n := newNode(wire.Claim{Place: 2})
+	n.run(time.Second, wire.Status{Following: firstHost})
+	n.run(400*ms, wire.Status{Following: firstHost, Quiet: time.Second})
+	starting := secondHost
+	starting.Standing = wire.Unstaffed
+	n.SetMeans(Means{Readouts: true})
+	if n.run(100*ms, wire.Status{Following: starting}); !n.Dispatching() || n.SummonsDue(n.now) {
+		t.Fatalf("it dispatches: %v, and if so it summoned the builders", n.Dispatching())
+	}
+	if n.run(200*ms, wire.Status{Following: starting}); !n.SummonsDue(n.now) {
+		t.Error("it did not summon them when the host got none")
 	}
 }

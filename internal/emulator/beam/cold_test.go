@@ -36,7 +36,7 @@ func BenchmarkRound(b *testing.B) {
 	}
 	for i := range generators {
 		g, shared := &generators[i], source.blanks
-		g.Source, g.ring = *source, allocateHuge(2<<20)
+		g.Source, g.ring = *source, allocateHuge(4<<20)
 		g.blanks = &blanks{bytes: allocateHuge(len(shared.bytes)), starts: slices.Clone(shared.starts), tails: slices.Clone(shared.tails)}
 		copy(g.blanks.bytes, shared.bytes)
 		clear(g.ring)

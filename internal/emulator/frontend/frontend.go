@@ -19,6 +19,9 @@ type Config struct {
 	Source *beam.Source
 	// Buffer is how far a generator that was held up catches up.
 	Buffer time.Duration
+	// Turn, from 0 to 1, is this generator's place among hundreds that share a machine, and otherwise 0. If they all wrote at
+	// once, they would only wait for its memory, with every core taken from the site (journal/where-the-time-goes-on-one-machine.md).
+	Turn float64
 }
 
 // Run serves the readout's runs until ctx ends or GiveUp says so.

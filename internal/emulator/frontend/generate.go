@@ -20,6 +20,10 @@ const (
 	// one costs wake-ups in both processes, and reads of the library (journal/top-rate.md).
 	tick = 20 * time.Millisecond
 
+	// mostWaitForTurn is how long after a round is due the last generator of a machine begins it. The events keep the times of
+	// their collisions, so the wait counts as residence.
+	mostWaitForTurn = 30 * time.Millisecond
+
 	// A round is divided among goroutines so that each has at most shareTime of work. The work is estimated from what
 	// recent events took, or from an optimistic model if that gives more, as it does at a run's start.
 	shareTime                 = tick * 4 / 5
@@ -112,7 +116,7 @@ func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
 		}
 		var pause time.Duration
 		if markNs >= dueNs {
-			pause = time.Duration(min(r.nextRoundNs(markNs), lengthNs) - r.Now())
+			pause = time.Duration(min(r.nextRoundNs(markNs), lengthNs)-r.Now()) + time.Duration(g.Turn*float64(min(r.every/2, mostWaitForTurn)))
 		}
 		err = g.sleep(pause)
 	}

@@ -45,11 +45,13 @@ type welcomed struct {
 	schedule beam.Schedule
 }
 
-func newRig(t *testing.T, ringBytes int64) rig {
+func newRig(t *testing.T, ringBytes int64) rig { return newRigInTurn(t, ringBytes, 0) }
+
+func newRigInTurn(t *testing.T, ringBytes int64, turn float64) rig {
 	source, err := twoBoards()
 	must(t, err)
 	g := rig{&boardtest.Readout{TB: t}, source}
-	c := Config{Config: feeder.Config{Synthetic: true, Boards: 2, RingBytes: ringBytes, Lanes: 1, Dial: g.Dial}, Source: source, Buffer: 2 * time.Second}
+	c := Config{Config: feeder.Config{Synthetic: true, Boards: 2, RingBytes: ringBytes, Lanes: 1, Dial: g.Dial}, Source: source, Buffer: 2 * time.Second, Turn: turn}
 	ctx, cancel := context.WithCancel(t.Context())
 	var generating sync.WaitGroup
 	generating.Go(func() {

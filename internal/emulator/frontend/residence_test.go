@@ -26,3 +26,24 @@ func TestEventsThatAreWrittenLateKeepTheTimesOfTheirCollisions(t *testing.T) {
 		}
 	})
 }
+
+func TestAGeneratorWaitsForItsTurnAndMarksTheSameTimesAsTheOthers(t *testing.T) {
+	const every = 100 * time.Millisecond
+	for turn, wait := range map[float64]time.Duration{0: 0, 0.5: mostWaitForTurn / 2, 1: mostWaitForTurn} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newRigInTurn(t, 8<<20, turn)
+			g.Advice.MarkEvery = every
+			r := g.welcome(3, 0, 1000, profile.Phase{For: 2 * time.Second, Rate: 1})
+			for due := every; due < 2*time.Second; due += every {
+				time.Sleep(time.Until(r.Start.Add(due + wait - time.Millisecond)))
+				before := g.mark(r)
+				time.Sleep(2 * time.Millisecond)
+				if after := g.mark(r); before != due-every || after != due {
+					t.Fatalf("turn %v: %v after %v the mark moved from %v to %v", turn, wait, due, before, after)
+				}
+			}
+			time.Sleep(time.Second)
+			g.want(r, 0, 2000)
+		})
+	}
+}

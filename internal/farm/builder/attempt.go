@@ -89,7 +89,7 @@ func (l *Limits) NewAttempt(now time.Duration, assign wire.Assign, setup *wire.S
 	a.heading = parcel.Sheet{Fill: setup.Fill, Block: a.Block, Setting: a.Setting}
 	a.Job = fetch.Job{
 		Term: setup.Session, Fill: setup.Fill, Range: a.Range, Release: a.Release, Readouts: readouts, Absent: assign.Skip, Masked: a.Setting.Masked,
-		HoldSpill: a.HoldSpill,
+		HoldSpill: a.HoldSpill, Attempt: assign.Attempt,
 	}
 	return a
 }

@@ -208,17 +208,17 @@ func (s *slice) oversized(e *event.Event, outcome parcel.Outcome) bool {
 func (s *slice) appendEvent(dst []byte, e *event.Event, v parcel.Verdict) []byte {
 	start, flaws := len(dst), s.flaws[e.ID]
 	dst = e.AppendTo(dst)
-	if len(flaws) == 0 {
+	hasMore := func(f fetch.Flaw) bool { return !bytes.Equal(f.Record, appendPart(nil, e, s.readouts[f.Readout])) }
+	if !slices.ContainsFunc(flaws, hasMore) { // as when a board is silent, which spoils every event at once
 		return dst
 	}
-	var arrived []byte
+	arrived := make([]byte, 0, len(dst)-start)
 	for _, r := range s.readouts {
 		if at := slices.IndexFunc(flaws, func(f fetch.Flaw) bool { return f.Readout == r.Index }); at >= 0 {
 			arrived = append(arrived, flaws[at].Record...)
 			continue
 		}
-		part := event.Event{Data: e.Data, Offsets: e.Offsets[r.FirstBoard:][:r.Boards]}
-		arrived = part.AppendTo(arrived)
+		arrived = appendPart(arrived, e, r)
 	}
 	alone := parcel.Sheet{Fill: ids.Fill(e.Fill), Setting: s.sheet.Setting, Verdicts: []parcel.Verdict{v}}
 	read, _ := event.Parse(arrived, e.Fill, e.ID, len(e.Offsets))
@@ -229,13 +229,22 @@ func (s *slice) appendEvent(dst []byte, e *event.Event, v parcel.Verdict) []byte
 	return append(dst[:start], arrived...)
 }
 
+// appendPart appends the fragments that an event has from one readout.
+func appendPart(dst []byte, e *event.Event, r site.Node) []byte {
+	part := event.Event{Data: e.Data, Offsets: e.Offsets[r.FirstBoard:][:r.Boards]}
+	return part.AppendTo(dst)
+}
+
+// mostSampleBytes bounds what a sampleBudget saves up. When a board dies, all builders spend their savings at once.
+const mostSampleBytes = 1 << 20
+
 // sampleBudget is the bytes that a builder may park of incomplete events which stage
 // one rejects: a quarter of those of the whole events that it has lately parked. Stage
 // two keeps some of them; see [parcel.Sheet.WithSamples].
 type sampleBudget struct{ bytes atomic.Int64 }
 
 func (b *sampleBudget) earn(parkedBytes int) {
-	if b.bytes.Load() < event.MaxEventBytes {
+	if b.bytes.Load() < mostSampleBytes {
 		b.bytes.Add(int64(parkedBytes / 4))
 	}
 }

@@ -141,3 +141,31 @@ func TestAnIncompleteEventAmongNeighboursWithItsOutcomeKeepsItsOwnVerdict(t *tes
 		t.Errorf("verdicts %+v", sheet.Verdicts)
 	}
 }
+
+func TestADeadBoardCostsNoBurstOfWrites(t *testing.T) {
+	const boards, events, fragmentBytes = 100, 100, 1200
+	job := &fetch.Job{Fill: 1, Range: ids.Range{End: events}, Offsets: make([]uint32, events*boards), Clocks: make([]event.Clock, events)}
+	readouts := []site.Node{{Boards: 1}, {Index: 1, FirstBoard: 1, Boards: boards - 1}}
+	outcomes := slices.Repeat([]parcel.Outcome{{Reason: parcel.Stage1}}, events)
+	for id := range uint64(events) {
+		from := len(job.Data)
+		for board := uint16(1); board < boards; board++ {
+			job.Data = event.AppendFragment(job.Data, board, 1, id, 7, make([]byte, fragmentBytes))
+		}
+		job.Clocks[id].Index(job.Data, from, len(job.Data), 1, id, 0, job.Offsets[id*boards:][:boards])
+		job.Flaws = append(job.Flaws, fetch.Flaw{ID: id})
+	}
+	var samples sampleBudget
+	for range 10_000 {
+		samples.earn(boards * fragmentBytes)
+	}
+	s, held := newSlice(job, readouts, parcel.Sheet{Fill: 1}), make([]byte, 0, len(job.Data))
+	p := s.pack(outcomes, &held, &samples)
+	if len(p.Events) == 0 || len(p.Events) > events/8 {
+		t.Fatalf("%d of the first %d incomplete events are parked as samples", len(p.Events), events)
+	}
+	e := s.event(0)
+	if allocations := testing.AllocsPerRun(10, func() { s.appendEvent(held[:0], &e, p.Sheet.Verdicts[0]) }); allocations > 1 {
+		t.Errorf("parking an event that only lacks a board takes %v allocations", allocations)
+	}
+}

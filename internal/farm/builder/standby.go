@@ -1,7 +1,7 @@
 package builder
 
-// A builder keeps a connection open to each host, on which that host can summon it. A successor then needs no
-// handshake with thousands of farm nodes before it learns what they are building.
+// A builder keeps a connection open to each of the first nodes in line, on which that node can summon it. A successor then
+// needs no handshake with thousands of farm nodes before it learns what they are building.
 
 import (
 	"context"
@@ -15,10 +15,10 @@ import (
 	"valmont.example/kestrel/internal/util/pace"
 )
 
-// standByEvery is the least time between two connections to one host. Up to as much again is added at random.
+// standByEvery is the least time between two connections to one of those nodes. Up to as much again is added at random.
 const standByEvery = 500 * time.Millisecond
 
-// standBy keeps a connection to each host in the orders, until ctx ends.
+// standBy keeps a connection to each of those nodes, until ctx ends.
 func (b *Builder) standBy(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
@@ -38,7 +38,7 @@ func (b *Builder) standBy(ctx context.Context) {
 // hosts lists the nodes to stand by for.
 func (b *Builder) hosts() []site.Node {
 	if orders := b.orders.Load(); orders != nil && b.SiteVersion() >= siteversion.Third {
-		return orders.Hosts
+		return orders.Watchers(b.readouts)
 	}
 	return nil
 }

@@ -162,10 +162,10 @@ func (w *work) record(err error) {
 		w.Log.Error("dropped a slice", "ids", w.Range, "error", err)
 	}
 	if w.Log.Enabled(context.Background(), slog.LevelDebug) {
-		w.Log.Debug("slice", "first", w.Range.First, "events", w.Range.Len(), "durable", w.Result.Ending == wire.Durable, "age_ms", w.Age.Milliseconds(),
+		w.Log.Debug("slice", append([]any{"first", w.Range.First, "events", w.Range.Len(), "durable", w.Result.Ending == wire.Durable, "age_ms", w.Age.Milliseconds(),
 			"fetch_ms", w.took[wire.Fetching].Milliseconds(), "judge_ms", w.took[wire.Judging].Milliseconds(), "write_ms", w.took[wire.Writing].Milliseconds(),
 			"slowest", w.Result.Slowest, "waited_ms", w.Result.Waited.Milliseconds(), "level", w.Setting.Level, "early", w.Setting.Early,
-			"bytes", w.Job.Bytes, "unjudged", w.Result.Unjudged, "given_up", w.Dead)
+			"bytes", w.Job.Bytes, "unjudged", w.Result.Unjudged, "given_up", w.Dead}, w.Job.Trace()...)...)
 	}
 }
 

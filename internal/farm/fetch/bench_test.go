@@ -49,7 +49,7 @@ func BenchmarkFill(b *testing.B) {
 				}
 			}
 			var socket bytes.Reader
-			r, offsets := receiver{in: wire.NewReader(&socket)}, make([]uint32, events*sc.Detector.Boards)
+			r, offsets := receiver{Fetcher: &Fetcher{}, in: wire.NewReader(&socket)}, make([]uint32, events*sc.Detector.Boards)
 			began := processorTime()
 			for turn := 0; b.Loop(); turn++ {
 				from := turn % slots * slotBytes

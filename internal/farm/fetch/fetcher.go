@@ -39,6 +39,7 @@ type Fetcher struct {
 	timing     pace.Chore
 
 	builders   int // in the site file
+	machines   int // that its readouts are on
 	firstLinks firstLinks
 
 	windowBytes             *telemetry.Gauge
@@ -50,7 +51,9 @@ type Fetcher struct {
 	jobs    []*Job  // oldest first
 	reads   []*read // of stage two, waiting for room
 	reading int     // bytes of the window that reads hold
-	turn    int     // the readout that is granted first in the next job
+	order   Order
+	// slowBytes is the part of the window that the grants to slow readouts hold.
+	slowBytes int
 	// laggardTurn is the readout with which the next call of Laggards begins.
 	laggardTurn int
 }
@@ -65,9 +68,10 @@ func New(env node.Env) *Fetcher {
 	for _, n := range env.Site.Of(site.Readout) {
 		f.sources = append(f.sources, &source{Node: n, address: n, eventBytes: env.Site.RecordBytes(n)})
 	}
+	f.numberMachines()
 	f.builders = len(env.Site.Of(site.Farm))
 	f.firstLinks = newFirstLinks(len(f.sources), f.builders)
-	f.turn, f.window.links = rand.N(len(f.sources)), len(f.sources)
+	f.order, f.window.links = NewOrder(len(f.sources)), len(f.sources)
 	return f
 }
 
@@ -113,16 +117,15 @@ func (f *Fetcher) Connected(absent []int) bool {
 // Fetch carries out the step that the job has begun. Jobs are served oldest first.
 func (f *Fetcher) Fetch(ctx context.Context, j *Job) error {
 	f.change(func() {
-		if n := len(j.waiting); n > 0 {
-			f.turn++
-			j.waiting = slices.Concat(j.waiting[f.turn%n:], j.waiting[:f.turn%n])
-		}
+		f.arrange(j)
 		at := len(f.jobs)
 		if len(j.partly) > 0 && j.Bytes > 0 { // a second step is older than any first
 			at = 0
 		}
 		f.jobs = slices.Insert(f.jobs, at, j)
 		f.timing.Rouse()
+		now, stood := f.standstill.Read()
+		j.span.begin(now.Sub(f.start), stood)
 	})
 	select {
 	case <-j.step.done:
@@ -133,6 +136,8 @@ func (f *Fetcher) Fetch(ctx context.Context, j *Job) error {
 			f.chargeUnanswered(j)
 		}
 		f.jobs = slices.DeleteFunc(f.jobs, func(other *Job) bool { return other == j })
+		_, stood := f.standstill.Read()
+		j.span.end(stood)
 	})
 	j.filling.Wait()
 	return j.step.err
@@ -145,28 +150,28 @@ func (f *Fetcher) change(fn func()) {
 	fn()
 	f.admitReads(false)
 	for _, j := range f.jobs {
-		for len(j.waiting) > 0 {
+		for j.waiting.Len() > 0 {
 			s, ok := f.grantNext(j)
 			if !ok {
 				break
 			}
 			granted = append(granted, s)
 		}
-		if len(j.waiting) > 0 {
+		if j.waiting.Len() > 0 {
 			break
 		}
 	}
-	f.admitReads(!slices.ContainsFunc(f.jobs, func(j *Job) bool { return len(j.waiting) > 0 }))
+	f.admitReads(!slices.ContainsFunc(f.jobs, func(j *Job) bool { return j.waiting.Len() > 0 }))
 	f.mu.Unlock()
 	for _, s := range granted {
 		f.flush(s)
 	}
 }
 
-// grantNext grants one piece of the job's first waiting request, if the window has room.
+// grantNext grants one piece of the job's next request, if the window has room.
 // The rest of the request goes to the back, so that a hot readout takes turns with the others.
 func (f *Fetcher) grantNext(j *Job) (*source, bool) {
-	r := j.waiting[0]
+	r, slow := j.waiting.Next(float64(f.slowBytes) / float64(f.window.limit()))
 	s := f.sources[r.Readout]
 	if s.conn == nil {
 		j.Finish(ErrSourceLost)
@@ -176,11 +181,22 @@ func (f *Fetcher) grantNext(j *Job) (*source, bool) {
 	r.at, r.stood = now.Sub(f.start), stood
 	f.window.portShort = f.port.short(r.at)
 	allowed := f.window.allow(r.Events.Len(), s.bytesOf(&r)*j.weight()+indexEntryBytes, s.sentShareOf(&r), s.inFlight)
-	if r.bytes = allowed.room; !f.window.take(r.bytes) {
+	if r.bytes, r.slow = allowed.room, slow; !f.window.fits(f.roomToBegin(j, &r)) || !f.window.take(r.bytes) {
 		return nil, false
 	}
-	j.waiting = j.waiting[1:]
+	if j.waiting.Granted(r.ranAt(), slow); slow {
+		f.slowBytes += r.bytes
+	} else {
+		j.lastMachine = s.machine
+	}
 	j.askAgain(r.split(allowed.events))
 	s.grant(r, allowed.maxBytes, f.window.portShort)
 	return s, true
+}
+
+// free gives back the room that a grant took.
+func (f *Fetcher) free(r *Request) {
+	if f.window.give(r.bytes); r.slow {
+		f.slowBytes -= r.bytes
+	}
 }

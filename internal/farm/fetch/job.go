@@ -2,6 +2,7 @@ package fetch
 
 import (
 	"errors"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,6 +36,8 @@ type Flaw struct {
 // Job is the fetching of one slice, in one step or two. It says what to ask of the readouts
 // and what their answers mean, with no I/O. Its memory is the fetcher's until Fetch returns.
 type Job struct {
+	// Attempt is the dispatcher's number for it.
+	Attempt uint64
 	Term    uint64
 	Fill    ids.Fill
 	Range   ids.Range
@@ -67,9 +70,13 @@ type Job struct {
 
 	// The fetcher's lock guards the rest, and the results above until the step is over.
 	step    *step
-	waiting []Request
+	waiting Queue[Request]
 	partly  []int // the readouts that the first step did not ask for all their boards
 	waits   waits
+	span    span
+	// together means that this step asks the readouts of a machine at once. lastMachine is where it has got to.
+	together    bool
+	lastMachine int
 	// What its pieces have brought, and what as many average events would have.
 	brought, average float64
 	filling          sync.WaitGroup // readers that are writing to Data and Offsets
@@ -92,7 +99,8 @@ type Request struct {
 	firstBoard, boards int
 	wantHash           bool
 	// These are set when it is granted.
-	bytes int // as expected, and counted against the window
+	slow  bool // as Queue.Next said
+	bytes int  // as expected, and counted against the window
 	at    time.Duration
 	stood time.Duration // how long the process had stood still by then
 }
@@ -123,7 +131,7 @@ func (j *Job) askFirst(boardsOf func(site.Node) (first, count int)) {
 	j.begin()
 	j.Clocks, j.waits = make([]event.Clock, j.Range.Len()), make(waits, len(j.Readouts))
 	all, blank := ids.Set{j.Range}, slices.Repeat([]uint32{event.Unfetched}, len(j.Offsets)/int(j.Range.Len()))
-	for _, r := range j.Readouts {
+	for r := range apart(j.Readouts) {
 		if slices.Contains(j.Absent, r.Index) {
 			for i := range r.Boards {
 				blank[r.FirstBoard+i] = event.Absent
@@ -141,6 +149,21 @@ func (j *Job) askFirst(boardsOf func(site.Node) (first, count int)) {
 	j.finishIfWhole()
 }
 
+// apart yields the readouts in an order in which neighbours are far apart. Their pieces are verified at the same time,
+// on different cores, and should not write their offsets to the same cache lines.
+func apart(readouts []site.Node) iter.Seq[site.Node] {
+	const offsetsInLine = 16
+	return func(yield func(site.Node) bool) {
+		for first := range offsetsInLine {
+			for i := first; i < len(readouts); i += offsetsInLine {
+				if !yield(readouts[i]) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // AskRest begins a further step, which makes some events whole. They must include every one with a flaw that is not yet whole.
 func (j *Job) AskRest(events ids.Set) {
 	j.begin()
@@ -152,20 +175,20 @@ func (j *Job) AskRest(events ids.Set) {
 }
 
 func (j *Job) begin() {
-	j.step, j.waiting, j.brought, j.average = &step{done: make(chan struct{})}, make([]Request, 0, len(j.Readouts)), 0, 0
+	j.step, j.waiting, j.brought, j.average = &step{done: make(chan struct{})}, Queue[Request]{others: make([]Request, 0, len(j.Readouts))}, 0, 0
 }
 
 func (j *Job) ask(readout int, events ids.Set, firstBoard, boards int) {
 	if boards > 0 && len(events) > 0 {
-		j.waiting = append(j.waiting, Request{Readout: readout, Events: events, job: j, firstBoard: firstBoard, boards: boards})
+		j.waiting.others = append(j.waiting.others, Request{Readout: readout, Events: events, job: j, firstBoard: firstBoard, boards: boards})
 		j.step.left += events.Len()
 	}
 }
 
 // Take removes and returns the requests that wait to be granted.
 func (j *Job) Take() []Request {
-	waiting := j.waiting
-	j.waiting = nil
+	waiting := j.waiting.others // only the fetcher sets any apart as slow
+	j.waiting.others = nil
 	return waiting
 }
 
@@ -195,8 +218,12 @@ func (r *Request) split(events uint64) (rest Request) {
 }
 
 func (j *Job) askAgain(r Request) {
-	if !j.step.over && len(r.Events) > 0 {
-		j.waiting = append(j.waiting, r)
+	switch w := &j.waiting; {
+	case j.step.over || len(r.Events) == 0:
+	case r.slow:
+		w.slow = append(w.slow, r)
+	default:
+		w.others = append(w.others, r)
 	}
 }
 
@@ -274,7 +301,7 @@ func (j *Job) finishIfWhole() {
 // Finish ends the step, unless it is over already.
 func (j *Job) Finish(err error) {
 	if s := j.step; !s.over {
-		s.over, s.err, j.waiting = true, err, nil
+		s.over, s.err, j.waiting.slow, j.waiting.others = true, err, nil, nil
 		close(s.done)
 	}
 }

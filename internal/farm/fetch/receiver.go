@@ -82,11 +82,13 @@ func (r *receiver) receive() error {
 	r.change(func() {
 		r.answered()
 		r.window.learn(came)
+		r.order.Note(r.source.Index, came.ended-came.granted)
 		if r.portBusy {
 			r.port.look(arriving)
 		}
 		r.port.add(came.ended, r.piece.Bytes, r.window.bestRate)
 		r.source.inFlight, r.linkBytes, r.portBusy = inFlight, r.window.linkBytes(), r.port.busy && r.window.hasPort()
+		j.noteLanded(r.source.Index, came)
 		j.Land(asked, flaws, doubtful)
 	})
 	return nil
@@ -163,7 +165,7 @@ func (r *receiver) place() (asked Request, at int, err error) {
 		return asked, 0, fmt.Errorf("%w: a piece that does not match its grant", wire.ErrMalformed)
 	}
 	if !j.step.over {
-		j.waits.add(s.Index, r.ran()-asked.ranAt())
+		j.waits.add(s.Index, asked.waited(r.ran()))
 	}
 	if at = j.Place(&asked, p); at < 0 {
 		return asked, at, nil
@@ -181,8 +183,8 @@ func (r *receiver) place() (asked Request, at int, err error) {
 
 func (r *receiver) answered() {
 	s := r.source
-	r.chargeTrickle(s.granted[0].job)
-	r.window.give(s.granted[0].bytes)
+	r.chargeTrickle(&s.granted[0])
+	r.free(&s.granted[0])
 	s.lag.answered(r.ran(), s.granted[0].ranAt(), r.piece.Answer)
 	s.granted, s.owingSince = s.granted[1:], time.Now()
 }

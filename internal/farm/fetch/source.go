@@ -17,6 +17,7 @@ import (
 // source is the link to one readout.
 type source struct {
 	site.Node
+	machine   int  // the same for readouts that the site file has on one host
 	exercised bool // so that a link that broke is back in use at once
 
 	sending sync.Mutex // keeps grants in order on the socket, and guards spare
@@ -175,7 +176,7 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 	}
 	f.change(func() {
 		for _, r := range s.granted {
-			f.window.give(r.bytes)
+			f.free(&r)
 			r.job.Finish(ErrSourceLost)
 		}
 		s.conn, s.granted, s.unsent = nil, nil, nil

@@ -18,6 +18,11 @@ func (f *Fetcher) ran() time.Duration {
 // ranAt is the time of the grant by that clock.
 func (r *Request) ranAt() time.Duration { return r.at - r.stood }
 
+// waited is how long the request has held up its job, by that clock.
+func (r *Request) waited(now time.Duration) time.Duration {
+	return r.job.waiting.Waited(now, now-r.ranAt(), r.slow)
+}
+
 // watchStandstill keeps that clock going whenever a readout may be waited for, until ctx ends.
 func (f *Fetcher) watchStandstill(ctx context.Context) {
 	for waiting := false; f.timing.Wait(ctx, pace.System, pace.StandstillPeriod, waiting); {
@@ -32,6 +37,8 @@ func (f *Fetcher) watchStandstill(ctx context.Context) {
 type waits []struct {
 	sum    time.Duration
 	pieces int32
+	// asked and landed are when the last of its pieces was granted and had come, by the window's clock.
+	asked, landed time.Duration
 }
 
 func (w waits) add(readout int, waited time.Duration) {
@@ -66,7 +73,7 @@ func (f *Fetcher) chargeUnanswered(j *Job) {
 	for _, s := range f.sources {
 		for i := range s.granted {
 			if r := &s.granted[i]; r.job == j {
-				j.waits.add(s.Index, now-r.ranAt())
+				j.waits.add(s.Index, r.waited(now))
 			}
 		}
 	}
@@ -83,9 +90,9 @@ func (r *receiver) read(memory []byte) error {
 }
 
 // chargeTrickle adds that wait to the job of a piece that has ended. The caller holds the lock.
-func (r *receiver) chargeTrickle(j *Job) {
-	if r.trickled > 0 && !j.step.over {
-		j.waits[r.source.Index].sum += r.trickled
+func (r *receiver) chargeTrickle(asked *Request) {
+	if j := asked.job; r.trickled > 0 && !j.step.over {
+		j.waits[r.source.Index].sum += j.waiting.Waited(r.ran(), r.trickled, asked.slow)
 	}
 	r.trickled = 0
 }

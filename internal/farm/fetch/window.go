@@ -127,9 +127,12 @@ func (w *window) linkBytes() int {
 // MostPieceBytes is the most that one grant asks for. A larger part of a slice comes in several pieces.
 const MostPieceBytes = mostPieceBytes
 
-// take reserves room. An empty window takes anything, so that one huge event cannot block it.
+// fits reports whether there is room. An empty window takes anything, so that one huge event cannot block it.
+func (w *window) fits(bytes int) bool { return w.taken <= 0 || w.taken+bytes <= w.limit() }
+
+// take reserves room, if there is any.
 func (w *window) take(bytes int) bool {
-	if w.taken > 0 && w.taken+bytes > w.limit() {
+	if !w.fits(bytes) {
 		return false
 	}
 	w.taken += bytes

@@ -36,7 +36,7 @@ func (r *Runner) archive(ctx context.Context, task *nodeapi.Task) (nodeapi.Commi
 			written.add(shares)
 			for i := range shares {
 				copyAll := func(window []uint64, most int) ([]parcel.Stored, error) {
-					return r.fetch(ctx, inputs, shares[i].Fill, window, most, parcel.Stored.Clone)
+					return r.fetch(ctx, inputs, shares[i].Fill, window, most, r.scratch.clone)
 				}
 				if err := w.write(&shares[i], copyAll); err != nil {
 					return err

@@ -109,7 +109,10 @@ func (w *sheetWriter) write(s *parcel.Sheet, fetch fetcher) error {
 		bytes  int
 		from   uint64
 	)
+	rewind := w.scratch.mark()
+	defer rewind()
 	cut := func(end uint64) error {
+		defer rewind()
 		p := parcel.Parcel{Sheet: s.Restrict(ids.Set{{First: from, End: end}}), Events: events}
 		events, bytes, from = nil, 0, end
 		defer w.advance()
@@ -136,7 +139,9 @@ func (w *sheetWriter) next(left []uint64, fetch fetcher) (events []parcel.Stored
 	if len(window) <= windowEvents {
 		most = math.MaxInt
 	}
+	rewind := w.scratch.mark()
 	if events, err = fetch(window, most); errors.Is(err, errTooMuch) {
+		rewind()
 		w.doublings = 0
 		return w.next(left, fetch)
 	}

@@ -108,7 +108,8 @@ type Runner struct {
 	// events is how many events the current task has to judge, and judged how many it has done.
 	events, judged atomic.Uint64
 	// count adds the task's verdicts to the node's metrics, once they are committed.
-	count func()
+	count   func()
+	scratch scratch
 }
 
 // Run does tasks until ctx ends, and then returns nil. It fails only if it

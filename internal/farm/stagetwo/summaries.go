@@ -19,7 +19,7 @@ func (j *judging) resultFetcher(ctx context.Context, s *parcel.Sheet, m *menu.Me
 	inputs := []input{j.input}
 	if m == nil || !m.KeepsSummaries() {
 		return func(window []uint64, most int) ([]parcel.Stored, error) {
-			return j.fetch(ctx, inputs, s.Fill, window, most, parcel.Stored.Clone)
+			return j.fetch(ctx, inputs, s.Fill, window, most, j.scratch.clone)
 		}
 	}
 	// A kept result is for an expert who asks what a block lacks, so its events stay whole.
@@ -34,7 +34,7 @@ func (j *judging) resultFetcher(ctx context.Context, s *parcel.Sheet, m *menu.Me
 	cutDown := func(stored parcel.Stored) parcel.Stored {
 		boards, isCut := cutTo(stored.ID)
 		if !isCut {
-			return stored.Clone()
+			return j.scratch.clone(stored)
 		}
 		e, _ := event.Parse(stored.Data, uint32(s.Fill), stored.ID, j.boards[s.Fill])
 		return parcel.Stored{ID: stored.ID, Data: parcel.AppendFragments(nil, &e, boards.Minus(s.Masked))}

@@ -143,6 +143,15 @@ func EventBytes(p *parcel.Parcel) int {
 // AppendParcel adds p's records to dst as a writer sends them.
 func AppendParcel(dst []byte, p *parcel.Parcel) []byte { return appendParcel(dst, p, appendEvent) }
 
+// StreamParcel is AppendParcel for a writer that sends as it goes. After each record, pass gets all that is in dst, and
+// returns the part that it has not sent.
+func StreamParcel(dst []byte, p *parcel.Parcel, pass func([]byte) []byte) []byte {
+	for _, e := range p.Events {
+		dst = pass(appendEvent(dst, e))
+	}
+	return pass(appendSheet(dst, &p.Sheet, EventBytes(p)))
+}
+
 // AppendPackedParcel is AppendParcel for a buffer segment, with the events packed where they can be.
 func AppendPackedParcel(dst []byte, p *parcel.Parcel) []byte {
 	return appendParcel(dst, p, appendPacked)
@@ -187,9 +196,14 @@ func appendParcel(dst []byte, p *parcel.Parcel, add func([]byte, parcel.Stored) 
 	for _, e := range p.Events {
 		dst = add(dst, e)
 	}
-	sheetAt := len(dst)
-	dst = p.Sheet.Append(append(dst, blankHead[:]...))
-	finishRecord(dst[sheetAt:], sheetRecord, uint64(sheetAt-start))
+	return appendSheet(dst, &p.Sheet, len(dst)-start)
+}
+
+// appendSheet adds the record that commits the event records before it, which have so many bytes.
+func appendSheet(dst []byte, s *parcel.Sheet, eventBytes int) []byte {
+	start := len(dst)
+	dst = s.Append(append(dst, blankHead[:]...))
+	finishRecord(dst[start:], sheetRecord, uint64(eventBytes))
 	return dst
 }
 

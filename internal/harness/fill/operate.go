@@ -62,7 +62,7 @@ func (l *lead) switchMenus(ctx context.Context) {
 				err = l.Control.AwaitFarm(ctx, stored, func(userapi.FarmProgress) {})
 			}
 			if err == nil {
-				_, err = l.Control.SwitchMenu(ctx, stored.Version)
+				_, err = l.Control.SwitchToStored(ctx, stored)
 			}
 			return err
 		})

@@ -100,7 +100,7 @@ func (f *fill) startRun(ctx context.Context, status model.Status, request userap
 	if err != nil {
 		return model.Run{}, err
 	}
-	request.Menu = stored.Version
+	request.Menu, request.Histograms = stored.Version, stored.Histograms
 	run, err := f.Control.StartRun(ctx, request)
 	refusal, refused := errors.AsType[*rpc.Error](err)
 	f.asked = errors.Is(err, rpc.ErrUnavailable) || refused && refusal.OutcomeUnknown

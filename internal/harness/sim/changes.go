@@ -107,7 +107,8 @@ func (c *checker) followed(fill model.RunInfo) {
 		}
 		c.moveOrdered(fill.Fill, id, e.setting.Menu)
 	}
-	if changes := len(c.changes[fill.Fill]); len(spells) > changes+1 && (lone || !c.latenessExplains(fill.Fill, spells)) && !c.w.quorum.tampered { // an old ledger's stop comes with its old schedule
+	excused := c.w.forgetsLateChanges || c.w.quorum.tampered // an old ledger's stop comes with its old schedule
+	if changes := len(c.changes[fill.Fill]); len(spells) > changes+1 && (lone || !c.latenessExplains(fill.Fill, spells)) && !excused {
 		c.w.failf("flips back: run %d had %d changes of menu or mask, and its events have in turn %v", fill.Number, changes, spells)
 	} else if len(spells) > changes+1 {
 		c.w.seen["late order and a second dispatcher"]++

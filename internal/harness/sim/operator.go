@@ -186,6 +186,7 @@ func standingCommand(m *machine, standing model.Standing) command {
 // next looks at the status, acts on its alarms, and then gives a command or reads the blocks.
 func (o *operator) next() {
 	ask(o.process, takeGlance, func(g glance, _ error) {
+		o.giveUpOnDarkBoards()
 		switch gone := o.destroyedAmong(g.Backlog.Awaited); {
 		case g.stale:
 			o.recover()

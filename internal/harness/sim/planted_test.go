@@ -139,7 +139,7 @@ var plantedBugs = []plantedBug{
 	{"the next run begins in the past", "control/ledger/steering/runcontrol.go", "beamTime := rc.fills.Latest(f)", "beamTime := time.Duration(0)"},
 
 	// These strike only events that have a summary.
-	{"an archive drops summaries", "farm/stagetwo/archive.go", "parcel.Stored.Clone)", "func(e parcel.Stored) parcel.Stored { e.Summary = nil; return e.Clone() })"},
+	{"an archive drops summaries", "farm/stagetwo/archive.go", "most, r.scratch.clone)", "most, func(e parcel.Stored) parcel.Stored { e.Summary = nil; return r.scratch.clone(e) })"},
 	{"a summary is written twice", "farm/stagetwo/copy.go", "events, bytes, from = nil, 0, end", "if n := len(events); n > 0 && events[n-1].Summary != nil { p.Events = append(events, events[n-1]) }; events, bytes, from = nil, 0, end"},
 	{"a summary goes to another event", "farm/stagetwo/summaries.go", "return events, j.addSummaries(s, events)", "err = j.addSummaries(s, events); if len(events) > 1 && events[0].Summary != nil && events[1].Summary != nil { events[1].Summary = events[0].Summary }; return events, err"},
 	{"a summary has another board", "farm/stagetwo/summaries.go", "boards.Minus(s.Masked)", "parcel.SetOf(min(boards.Len(), 0)).Minus(s.Masked)"},

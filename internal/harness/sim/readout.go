@@ -111,6 +111,9 @@ func (r *readoutNode) MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
 	return may, holdsUpStop
 }
 
+// Barred is part of merge.Readout.
+func (r *readoutNode) Barred(fill ids.Fill) bool { return r.duty.Barred(fill) }
+
 // Resumable is part of merge.Readout.
 func (r *readoutNode) Resumable(fill ids.Fill) bool { return r.duty.Resumable(fill) }
 

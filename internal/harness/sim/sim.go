@@ -223,6 +223,8 @@ type world struct {
 
 	atGrant      func(*farmNode) // a fault that waits for the next slice to be fetched
 	atSecondSync func()          // a fault that waits for the next parcel to be synced on two racks
+	// forgetsLateChanges means that a script leaves no node that knows where a late change began, so the change may flip.
+	forgetsLateChanges bool
 	demands
 	scripted    bool
 	noAftermath bool // no fault is drawn after the drain

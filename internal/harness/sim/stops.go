@@ -34,6 +34,25 @@ func (o *operator) stopDarkRun() {
 	})
 }
 
+// giveUpOnDarkBoards answers the alarm about events that an absent readout has brought back to an ended fill. They wait for
+// the other readouts' boards, which stay off.
+func (o *operator) giveUpOnDarkBoards() {
+	awaits := func(m *machine) bool {
+		return m.running != nil && len(m.running.host.duty.Health(m.running.wallClock()).Awaited) > 0
+	}
+	if o.dark == 0 || o.now < o.calmAt || !slices.ContainsFunc(slices.Concat(o.readouts, o.farm), awaits) {
+		return
+	}
+	ask(o.process, func(l *ledger.Ledger, now time.Time) (_ model.Run, err error) {
+		orders := l.Orders()
+		if late := orders.Late; len(orders.Open) > 0 || len(late) == 0 || late[len(late)-1].Forced || !o.isDark(late[len(late)-1].Number) {
+			return model.Run{}, nil
+		}
+		o.seen["forced stop of an ended fill"]++
+		return l.ForceStop("sim", 0, now)
+	}, func(model.Run, error) {}) // it is given again while the alarm stands
+}
+
 // expectStop is called when a leader has just recorded a stop. Whatever has happened to the stores and to earlier
 // commands, the stop must soon reach the boards, unless control or a node on its way has a fault. If the beam time is
 // lost the boards may go on for stepDelaysStop, but stoppedInTime still checks the run's end.

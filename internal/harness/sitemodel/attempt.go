@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/farm/builder"
+	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -27,7 +28,7 @@ type attempt struct {
 	rounds []round // the present one first
 
 	// toGrant has the ports that are still to be asked in this round, and awaited counts those that have not yet answered.
-	toGrant []int
+	toGrant fetch.Queue[int]
 	awaited int
 	waits   []time.Duration // by port
 	// toJudge is the processor time that no worker has taken yet, of judgingCost in all. batches counts the workers that have some.

@@ -73,6 +73,35 @@ func TestTheBriefsTestOnManyMachines(t *testing.T) {
 	})
 }
 
+// onCrowdedHosts is a fill in which some readout's machine stands nearly still for up to 0.2 s, three times a second.
+func onCrowdedHosts(rate float64, length time.Duration, faults ...Fault) Fill {
+	hiccups := Fault{0, AtRandom(300*ms, StarveAReadout(0.05, 0.3, 30*ms, 200*ms))}
+	return Fill{Site: crowdedHosts(rate), Ramp: 5 * s, Length: length, Faults: append(faults, hiccups)}
+}
+
+// The figures in the comments are those of a dispatcher with no window and no ladder, which sheds nothing.
+func TestCrowdedHosts(t *testing.T) {
+	handover := onCrowdedHosts(200_000, 9*s, Fault{5 * s, Pause(Dispatcher, ForGood)}, Fault{5200 * ms, SlowMachine(118, 0.2, 400*ms)})
+	gentle := onCrowdedHosts(200_000, 6*s, Fault{2 * s, SlowMachine(118, 0.03, 2*s)})
+	handover.Ramp, gentle.Ramp = 3*s, 30*s
+	judge(t, []trial{
+		{name: "the ramp", Fill: onCrowdedHosts(200_000, 4*s), seeds: 8, want: []limit{residence(s), nothingShed}},
+		// The memory holds over 10 s of this light beam.
+		{name: "a machine is starved on the ramp", Fill: gentle, seeds: 4, want: []limit{nothingShed}},
+		// 1,043 ms at worst.
+		{name: "a machine stutters", Fill: onCrowdedHosts(100_000, 12*s, Fault{6 * s, Stutter(40, 130*ms, 300*ms, 5*s)}), seeds: 6, want: []limit{residence(1250 * ms), nothingShed}},
+		{name: "a machine stutters at random", Fill: onCrowdedHosts(100_000, 14*s, Fault{7 * s, StutterAtRandom(40, 5*s)}), seeds: 6, want: []limit{residence(1250 * ms), nothingShed}},
+		// 1,035 ms at worst. Every event needs this machine's boards.
+		{name: "a machine stalls at a handover", Fill: handover, seeds: 6, want: []limit{residence(1150 * ms), nothingShed}},
+		// 1,719 ms at worst, so the memory would hold it. But for its first second it looks like a lasting shortage, which needs a step by then.
+		{
+			name: "a machine is starved for 1.5 s", Fill: onCrowdedHosts(200_000, 14*s, Fault{7 * s, SlowAReadout(100, 0.15, 1500*ms)}), seeds: 4,
+			want: []limit{dead(0.02), unexamined(0.11), shedUntil(13 * s)}, target: []limit{nothingShed},
+			bug: "a readout machine that is starved for over a second causes shedding, although the memory would have absorbed it",
+		},
+	})
+}
+
 func TestASiteWithRoomShedsNothing(t *testing.T) {
 	within := []limit{residence(800 * ms), nothingShed}
 	olderKernel := ports(30_000)
@@ -85,13 +114,15 @@ func TestASiteWithRoomShedsNothing(t *testing.T) {
 		{name: "a thousandth of the packets lost", Fill: fill(ports(30_000), 12*s, Fault{0, LosePackets(0.001)}), seeds: 3, want: within},
 		{name: "a hundredth of the packets lost", Fill: fill(ports(30_000), 15*s, Fault{0, LosePackets(0.01)}), seeds: 6, want: within},
 		{
-			name: "a hundredth lost, before Linux 6.15", Fill: fill(olderKernel, 15*s, Fault{0, LosePackets(0.01)}), seeds: 6, want: []limit{dead(0)},
-			target: within, bug: "with a retransmission timeout of 200 ms, losing 1% of the packets brings prescales",
+			name: "a hundredth lost, before Linux 6.15", Fill: fill(olderKernel, 15*s, Fault{0, LosePackets(0.01)}), seeds: 6,
+			want: []limit{residence(900 * ms), nothingShed},
 		},
 	})
 }
 
 func TestAShortage(t *testing.T) {
+	halfBeam := fill(ports(45_000), 20*s, Fault{12 * s, Kill(Builders(32), ForGood)})
+	halfBeam.Ramp = 30 * s
 	judge(t, []trial{
 		// Each of these three would end in dead time if every event were fetched whole.
 		{name: "most of the farm is lost", Fill: fill(ports(45_000), 12*s, Fault{4 * s, Kill(Builders(29), ForGood)}), seeds: 3, want: []limit{dead(0), residence(s), unexamined(0.45)}},
@@ -100,13 +131,16 @@ func TestAShortage(t *testing.T) {
 		// Three seconds of beam are 30% of this fill. A poor planner misses the limits with only one seed in six, so it takes many.
 		{
 			name: "half of the cores are away for a second", Fill: fill(cores(40_000), 11*s, Fault{5 * s, TakeCores(3, s)}), seeds: 30,
-			want: []limit{dead(0), shedUntil(9 * s), shed(0.3)},
+			want:   []limit{dead(0), shedUntil(9 * s), shed(0.3)},
+			target: []limit{shedUntil(6500 * ms)}, bug: "on one crowded machine, shedding may outlast a short shortage",
 		},
 		// The ports then carry 82% of the beam, so 13% of this fill must be lost.
 		{
 			name: "all ports are halved", Fill: fill(ports(45_000), 15*s, Fault{5 * s, ScalePorts(60, 0.5, ForGood)}), seeds: 8,
 			want: []limit{dead(0.18)},
 		},
+		// The memory then lasts for 4 s, but waiting for that would gain nothing.
+		{name: "most of the farm is lost under half of the beam", Fill: halfBeam, seeds: 3, want: []limit{dead(0), residence(1250 * ms)}},
 		// The top level carries about a fifth more than this site's top rate.
 		{name: "118% of the top rate", Fill: fill(fanIn(77_000), 12*s), seeds: 1, want: []limit{dead(0), residence(1650 * ms)}},
 		// Building in two steps saves little on this site. If it still decides 95% of its top rate, it loses 22% of this fill.

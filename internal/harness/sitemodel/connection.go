@@ -164,7 +164,7 @@ type summonses struct {
 func (h *hostNode) summon(farm []site.Node) {
 	const atOnce, longest = 16, 20 * time.Millisecond
 	s := &h.summonses
-	if h.node.Role == site.Farm { // the builders stand by for a host
+	if slices.Contains(h.control.ledger.Orders().Watchers(h.readoutNodes), h.node) { // the builders stand by for it
 		for i, node := range farm {
 			f := h.farm[node.Index]
 			h.after(time.Duration(i)*messageCost, func() { (&stream{to: f.process}).send(func() { f.workFor(h) }) })

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/farm/builder"
+	"valmont.example/kestrel/internal/farm/fetch"
 )
 
 // farmNode is a farm node's process.
@@ -18,8 +19,10 @@ type farmNode struct {
 	attempts []*attempt    // oldest first
 	links    []source      // by port
 	granted  int           // the grants under way
-	turn     int           // the port that is granted first in the next step
+	order    fetch.Order   // of its grants
 	judging  int           // the workers that are busy
+	// grantedSlow counts the grants under way to slow readouts.
+	grantedSlow int
 	// laggardTurn is the port with which the next list of laggards begins.
 	laggardTurn int
 	// slowness multiplies the processor time of its work.
@@ -27,7 +30,7 @@ type farmNode struct {
 }
 
 func (w *world) startFarmNode(index int) {
-	f := &farmNode{process: w.newProcess(w.farmNodes[index], w.Workers), turn: w.random.IntN(w.Ports), slowness: 1 + w.Spread*float64(index)/float64(w.Builders)}
+	f := &farmNode{process: w.newProcess(w.farmNodes[index], w.Workers), order: fetch.NewOrder(w.Ports), slowness: 1 + w.Spread*float64(index)/float64(w.Builders)}
 	f.wire = w.newResource(w.BuilderPort/f.slowness, 1)
 	for _, p := range w.ports {
 		f.links = append(f.links, source{farmNode: f, port: p, grants: stream{to: p.process}, pieces: stream{to: f.process}})

@@ -1,6 +1,7 @@
 package sitemodel
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -25,6 +26,16 @@ func Every(period time.Duration, do Action) Action {
 	return func(w *world) {
 		do(w)
 		w.after(period+w.upTo(faultJitter), func() { Every(period, do)(w) })
+	}
+}
+
+// AtRandom repeats an action, with gaps of the given mean.
+func AtRandom(gap time.Duration, do Action) Action {
+	return func(w *world) {
+		w.after(scaled(gap, w.random.ExpFloat64()), func() {
+			do(w)
+			AtRandom(gap, do)(w)
+		})
 	}
 }
 
@@ -101,11 +112,49 @@ func ScalePorts(count int, by float64, lasts time.Duration) Action {
 	}
 }
 
-// SlowAReadout multiplies the speed of the processor of a readout's machine, which it draws from the first so many.
+// SlowAReadout is SlowMachine for one that it draws from the first so many.
 func SlowAReadout(among int, by float64, lasts time.Duration) Action {
+	return func(w *world) { SlowMachine(w.random.IntN(among), by, lasts)(w) }
+}
+
+// StarveAReadout is SlowAReadout for any machine, with a factor and a time that it draws from the given ranges. Short times are the commonest.
+func StarveAReadout(least, most float64, shortest, longest time.Duration) Action {
 	return func(w *world) {
-		p := w.ports[w.random.IntN(among)]
-		w.note("%s has %v of its speed for %v", p.node.Name(), by, lasts)
+		lasts := scaled(shortest, math.Pow(float64(longest)/float64(shortest), w.random.Float64()))
+		SlowAReadout(w.Ports, least+(most-least)*w.random.Float64(), lasts.Round(time.Millisecond))(w)
+	}
+}
+
+// Stutter has a readout's machine stand nearly still and run in turns. It first stands for half as long again.
+func Stutter(machine int, runs, stands, lasts time.Duration) Action {
+	return func(w *world) {
+		p := w.ports[machine]
+		w.note("%s stutters for %v", p.node.Name(), lasts)
+		p.cores.scale(0.05, stands*3/2)
+		for at := stands*3/2 + runs; at < lasts; at += stands + runs {
+			w.after(at, func() { p.cores.scale(0.05, stands) })
+		}
+	}
+}
+
+// StutterAtRandom has a readout's machine run only in spurts for a time. It gets about two fifths of its processor.
+func StutterAtRandom(machine int, lasts time.Duration) Action {
+	return func(w *world) {
+		p := w.ports[machine]
+		w.note("%s stutters for %v", p.node.Name(), lasts)
+		for at := time.Duration(0); at < lasts; {
+			stands := 60*time.Millisecond + w.upTo(240*time.Millisecond)
+			w.after(at, func() { p.cores.scale(0.05, stands) })
+			at += stands + 30*time.Millisecond + w.upTo(160*time.Millisecond)
+		}
+	}
+}
+
+// SlowMachine multiplies the speed of the processor of a readout's machine.
+func SlowMachine(machine int, by float64, lasts time.Duration) Action {
+	return func(w *world) {
+		p := w.ports[machine]
+		w.note("%s has %.2f of its speed for %v", p.node.Name(), by, lasts)
 		p.cores.scale(by, lasts)
 	}
 }

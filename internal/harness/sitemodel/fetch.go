@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/farm/fetch"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -21,12 +22,14 @@ type source struct {
 	// longest and records are the longest wait that has ended, and the events that have come, since the builder's last report.
 	longest time.Duration
 	records float64
+	warm    bool // it has carried a piece
 }
 
 // piece is a readout's part of one round of a slice.
 type piece struct {
 	*attempt
-	number    int // of its port
+	number    int  // of its port
+	slow      bool // as fetch.Queue.Next said
 	events    float64
 	grantedAt time.Duration // by process.ran
 	sending   job           // at the readout's port
@@ -36,14 +39,14 @@ type piece struct {
 // fetch begins a round.
 func (a *attempt) fetch() {
 	a.enter(wire.Fetching)
-	a.turn++
-	for i := range a.Ports {
-		number := (i + a.turn) % a.Ports
-		if p := a.ports[number]; a.rounds[0].fetches(p) > 0 && !slices.Contains(a.Assign.Skip, p.node.Index) {
-			a.toGrant = append(a.toGrant, number)
+	var asked []int
+	for number, p := range a.ports {
+		if a.rounds[0].fetches(p) > 0 && !slices.Contains(a.Assign.Skip, p.node.Index) {
+			asked = append(asked, number)
 		}
 	}
-	if a.awaited = len(a.toGrant); a.awaited == 0 {
+	a.toGrant = fetch.Arrange(&a.order, a.Assign.Attempt, asked, func(port int) int { return port })
+	if a.awaited = len(asked); a.awaited == 0 {
 		a.judge()
 	}
 	a.fillWindow()
@@ -52,10 +55,14 @@ func (a *attempt) fetch() {
 // fillWindow sends as many grants as the window allows, for the oldest attempt first.
 func (f *farmNode) fillWindow() {
 	for _, a := range f.attempts {
-		for ; len(a.toGrant) > 0 && f.granted < f.Window; a.toGrant = a.toGrant[1:] {
-			l := &f.links[a.toGrant[0]]
-			p := &piece{attempt: a, number: a.toGrant[0], events: a.events() * a.rounds[0].fetches(l.port), grantedAt: f.ran()}
-			f.granted++
+		for a.toGrant.Len() > 0 && f.granted < f.Window {
+			number, slow := a.toGrant.Next(float64(f.grantedSlow) / float64(f.Window))
+			l := &f.links[number]
+			p := &piece{attempt: a, number: number, slow: slow, events: a.events() * a.rounds[0].fetches(l.port), grantedAt: f.ran()}
+			a.toGrant.Granted(p.grantedAt, slow)
+			if f.granted++; slow {
+				f.grantedSlow++
+			}
 			l.unanswered = append(l.unanswered, p)
 			l.grants.send(func() { l.takeGrant(p) })
 		}
@@ -92,6 +99,9 @@ func (l *source) sendNext() {
 	if p.events < p.attempt.events() {
 		sending += scaled(l.Costs.Pick, p.attempt.events()*from.share)
 	}
+	if !l.warm {
+		sending, l.warm = sending+scaled(l.ColdLink, from.coldness), true
+	}
 	portsToPass := 2
 	passed := func() {
 		if portsToPass--; portsToPass == 0 {
@@ -122,9 +132,12 @@ func (l *source) land(p *piece, bytes float64) {
 	l.unanswered = slices.DeleteFunc(l.unanswered, func(other *piece) bool { return other == p })
 	l.granted, l.longest = l.granted-1, max(l.longest, waited)
 	l.countArrived(p)
+	if l.order.Note(p.number, waited); p.slow {
+		l.grantedSlow--
+	}
 	if p.stage == wire.Fetching {
 		p.Job.Progress.Add(uint64(bytes))
-		p.waits[p.number] += waited
+		p.waits[p.number] += p.toGrant.Waited(l.ran(), waited, p.slow)
 		if p.awaited--; p.awaited == 0 {
 			p.judge()
 		}
@@ -137,7 +150,7 @@ func (a *attempt) chargeUnanswered() {
 	for i := range a.links {
 		for _, p := range a.links[i].unanswered {
 			if p.attempt == a {
-				a.waits[i] += a.ran() - p.grantedAt
+				a.waits[i] += a.toGrant.Waited(a.ran(), a.ran()-p.grantedAt, p.slow)
 			}
 		}
 	}

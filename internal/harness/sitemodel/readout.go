@@ -1,6 +1,7 @@
 package sitemodel
 
 import (
+	"math"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -27,6 +28,8 @@ type port struct {
 	// readouts is the size of the group, and share is the part of an event's bytes that each of them has.
 	readouts int
 	share    float64
+	// coldness is the share of Site.ColdLink that its machine takes.
+	coldness float64
 
 	releases follower.Releases
 	released ids.Set
@@ -46,6 +49,9 @@ func (w *world) startReadouts() {
 			p := &port{process: r.process, wire: w.newResource(w.ReadoutPort, 1)}
 			if p.share = float64(w.Ports) / float64(w.Readouts*(w.Ports+(hotFactor-1)*w.Hot)); number >= w.Ports/2 && number < w.Ports/2+w.Hot {
 				p.share *= hotFactor
+			}
+			if w.ColdLink > 0 { // a few machines take far longer than the rest
+				p.coldness = math.Pow(w.random.Float64(), 8)
 			}
 			w.ports = append(w.ports, p)
 		}

@@ -40,6 +40,8 @@ type Site struct {
 	LeastTimeout time.Duration
 	// Stalls is the share of the messages that the network holds up, for meanStall on average.
 	Stalls float64
+	// ColdLink is the processor time that a readout's machine spends on its first piece for each builder.
+	ColdLink time.Duration
 
 	// SharedCores is the cores of the one machine on which all nodes run. With 0, each node has a machine of its own.
 	SharedCores float64

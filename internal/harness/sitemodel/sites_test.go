@@ -53,6 +53,13 @@ func manyMachines() Site {
 	}
 }
 
+// crowdedHosts is the same on hosts that others use too.
+func crowdedHosts(rate float64) Site {
+	site := manyMachines()
+	site.Rate, site.Stalls, site.ColdLink = rate, 0.03, 8*ms
+	return site
+}
+
 // production has a machine for each node, and needs 45,000 slices a second.
 func production() Site {
 	return Site{

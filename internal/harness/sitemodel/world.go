@@ -80,7 +80,7 @@ func newWorld(f Fill, seed uint64) *world {
 	w.beam = beam.NewSchedule(f.Rate, []profile.Phase{{For: f.Ramp, Rate: 0.1, To: new(1.0)}, {For: time.Hour, Rate: 1}})
 	w.readoutNodes, w.farmNodes = f.nodes()
 	w.config = dispatch.Config{
-		Timing: timing.For(f.Readouts, readoutBuffer), Readouts: f.Readouts, EventBytes: f.EventBytes, BufferBytes: 1 << 50,
+		Timing: timing.For(f.Readouts, readoutBuffer), Readouts: f.Readouts, EventBytes: f.EventBytes, Rate: f.Rate, BufferBytes: 1 << 50,
 		Nodes: append(w.readoutNodes[:f.Readouts:f.Readouts], w.farmNodes...),
 	}
 	w.stores = w.newResource(f.StorePorts, 1)

@@ -34,7 +34,8 @@ type Config struct {
 	Log  string // file to which its output is appended
 	// TimerSlack, if set, is how late the kernel may end the timed waits of all the process's threads.
 	TimerSlack time.Duration
-	// Nice is how far the process's priority is below the caller's. Its children inherit that.
+	// Nice is how far the process's priority is below the caller's. Its children inherit that. Such a process also waits
+	// for its turn when it wakes, and does not interrupt the one that woke it (journal/where-the-time-goes-on-one-machine.md).
 	Nice int
 	// Watch, if set, hears of each process group as it starts and ends.
 	Watch func(group int, alive bool)
@@ -90,6 +91,7 @@ func (p *Process) run() {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(p.config.TimerSlack), 0, 0, 0)
 	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil && p.config.Nice > 0 { // it is 20 less the niceness
 		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, 20-priority+p.config.Nice)
+		_ = unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: int32(20 - priority + p.config.Nice)}, 0)
 	} else {
 		defer runtime.UnlockOSThread()
 		defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }()

@@ -32,3 +32,14 @@ func TestNicenessHoldsAfterARestart(t *testing.T) {
 	defer p.Close(100 * time.Millisecond)
 	eventually(t, "the niceness in two processes", logged(log, fmt.Sprintln("nice", min(20-priority+3, 19)), 2))
 }
+
+func TestANicedProcessDoesNotInterruptOthersWhenItWakes(t *testing.T) {
+	const policyField = "41" // of /proc/PID/stat
+	log := filepath.Join(t.TempDir(), "log")
+	p, err := Start(Config{Path: "/bin/sh", Args: []string{"sh", "-c", "echo policy $(cut -d ' ' -f " + policyField + " /proc/self/stat)"}, Log: log, Nice: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer p.Close(100 * time.Millisecond)
+	eventually(t, "the policy in two processes", logged(log, fmt.Sprintln("policy", unix.SCHED_BATCH), 2))
+}

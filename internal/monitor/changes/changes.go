@@ -40,8 +40,6 @@ type Moment struct {
 	Menu   string
 	// Excused has the boards that are not to be judged or learnt from, because their trouble is known.
 	Excused parcel.Set
-	// BoardsAcknowledged and OthersAcknowledged say whether the crew has seen the findings that name boards, and the rest.
-	BoardsAcknowledged, OthersAcknowledged bool
 }
 
 // Finding is a change that has lasted.
@@ -56,8 +54,9 @@ type Finding struct {
 	// Since is a little before the change, unless that took long to show or events were built late.
 	Since Place `json:"since"`
 	// Length is that of the shortest windows that show the change.
-	Length       int  `json:"length"`
-	Acknowledged bool `json:"acknowledged,omitempty"`
+	Length int `json:"length"`
+	// Meant says that the crew has called the change right, so that the next run takes it as usual.
+	Meant bool `json:"meant,omitempty"`
 }
 
 // Record is what a watcher leaves for the next leader's.
@@ -97,41 +96,61 @@ func (w *Watcher) Check(histograms []model.Histogram, at Moment) *Record {
 	}
 	w.Record, w.tracks = Record{Source: at.Source, Fill: at.Fill, Run: at.Run}, tracks
 
-	same := func(a, b Finding) bool {
-		return a.Histogram == b.Histogram && a.Board == b.Board && a.Acknowledged == b.Acknowledged
-	}
+	same := func(a, b Finding) bool { return Compare(a, b) == 0 }
 	w.unsaved = w.unsaved || newRun && len(before) > 0 // or the next leader would take this run for a new one
 	if slices.EqualFunc(before, w.Findings(), same) && (!w.unsaved || at.Time.Sub(w.stored).Abs() < storeGap) {
 		return nil
 	}
 	w.stored, w.unsaved = at.Time, false
+	return w.record()
+}
+
+func (w *Watcher) record() *Record {
 	record := w.Record
 	record.Tracks = map[histogram.ID]trackRecord{}
-	for id, t := range tracks {
+	maps.Copy(record.Tracks, w.Tracks)
+	for id, t := range w.tracks {
 		record.Tracks[id] = t.record()
 	}
 	return &record
 }
 
-// follow takes note of a new run, fill or menu, and of acknowledgements.
+// CallMeant has the next run take as usual the changes that stand, either those of boards or the others. It returns a
+// record to be stored, or nil if all were called so before.
+func (w *Watcher) CallMeant(ofBoards bool) *Record {
+	changed := false
+	for found := range w.standing {
+		if (found.Board >= 0) == ofBoards && !found.Meant {
+			found.Meant, changed = true, true
+		}
+	}
+	if !changed {
+		return nil
+	}
+	return w.record()
+}
+
+// follow takes note of a new run, fill or menu.
 func (t *track) follow(h model.Histogram, at Moment, newRun, newFill bool) {
+	var meant []int
 	for row, found := range t.Found {
 		switch {
-		case newRun && found.Acknowledged: // the crew has taken the change for normal
+		case newRun && found.Meant:
+			meant = append(meant, t.board(row))
 			t.forget(row)
 			t.clear(row)
 		case newFill: // it may have been repaired meanwhile
 			t.clear(row)
-		case found.Board >= 0:
-			found.Acknowledged = at.BoardsAcknowledged
-		default:
-			found.Acknowledged = at.OthersAcknowledged
 		}
+	}
+	if meant != nil {
+		t.setApart(meant)
 	}
 	// Other cuts or constants may rightly change an algorithm's table, but not the boards' data.
 	newMenu := at.Menu != t.Menu && !t.BuiltIn && len(t.Found) == 0
 	if t.Menu = at.Menu; newMenu {
-		t.usual, t.Windows = t.emptySample(), 0
+		t.Levels = nil
+		t.learnAfresh()
 	}
 	if first := &t.windows[0]; newRun || newMenu || first.streaks == nil || h.Events < first.events {
 		t.restart(h.Cells, h.Events, at)
@@ -140,19 +159,26 @@ func (t *track) follow(h model.Histogram, at Moment, newRun, newFill bool) {
 
 // Findings returns the changes that stand, by board and histogram.
 func (w *Watcher) Findings() (findings []Finding) {
-	add := func(r trackRecord) {
-		for found := range maps.Values(r.Found) {
-			findings = append(findings, *found)
-		}
-	}
-	for _, r := range w.Tracks {
-		add(r)
-	}
-	for _, t := range w.tracks {
-		add(t.trackRecord)
+	for found := range w.standing {
+		findings = append(findings, *found)
 	}
 	slices.SortFunc(findings, Compare)
 	return findings
+}
+
+// standing yields the findings, whether or not a Check has taken up the last leader's.
+func (w *Watcher) standing(yield func(*Finding) bool) {
+	records := slices.Collect(maps.Values(w.Tracks))
+	for _, t := range w.tracks {
+		records = append(records, t.trackRecord)
+	}
+	for _, r := range records {
+		for _, found := range r.Found {
+			if !yield(found) {
+				return
+			}
+		}
+	}
 }
 
 // Compare orders findings by board and histogram.

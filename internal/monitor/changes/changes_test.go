@@ -122,7 +122,7 @@ func (r *rig) becomes(want string, withinSeconds int) {
 
 func (r *rig) newFill() {
 	r.at.Place, r.at.Fill = Place{Run: r.at.Run + 1}, r.at.Fill+1
-	r.h.Events, r.h.Cells, r.at.BoardsAcknowledged = 0, make([]uint64, len(r.h.Cells)), false
+	r.h.Events, r.h.Cells = 0, make([]uint64, len(r.h.Cells))
 }
 
 func (r *rig) newLeader() {
@@ -232,6 +232,26 @@ func TestHalvedSizesAreNamedAfterAStepInTheLuminosity(t *testing.T) {
 	r.becomes("7", 17)
 }
 
+func TestASizeThatIsHalvedAsTheLuminosityReturnsToAnEarlierLevelIsNamed(t *testing.T) {
+	skipIfShort(t)
+	for _, nextPeak := range []float64{36, 40, 44} {
+		luminosity, faulty := 40.0, 1.0
+		r := withHits(t, func(board int) float64 { return luminosity * map[bool]float64{false: 1, true: faulty}[board == 7] })
+		for ; luminosity > 20; luminosity *= 0.97 {
+			r.stays("", 20)
+		}
+		r.stays("", 40)
+		r.newLeader()
+		r.newFill()
+		luminosity, faulty = nextPeak, 0.5
+		r.becomes("7", 21)
+		r.stays("7", 300)
+		faulty = 1
+		r.becomes("", 9)
+		r.stays("", 300)
+	}
+}
+
 func TestABurstOfSevenSecondsPasses(t *testing.T) {
 	skipIfShort(t)
 	busy := 1.0
@@ -275,7 +295,7 @@ func TestANewLeaderDoesNotDateAChangeTooLate(t *testing.T) {
 	}
 }
 
-func TestAChangeLastsIntoTheNextFillUnlessItWasAcknowledged(t *testing.T) {
+func TestAChangeLastsIntoTheNextFillUnlessItWasMeant(t *testing.T) {
 	hits := map[int]float64{}
 	r := withHits(t, func(board int) float64 { return 25 + hits[board] })
 	r.stays("", 40)
@@ -286,7 +306,8 @@ func TestAChangeLastsIntoTheNextFillUnlessItWasAcknowledged(t *testing.T) {
 	r.stays("", 8)
 	r.becomes("7", 9)
 
-	r.at.BoardsAcknowledged = true
+	r.stored, _ = json.Marshal(r.CallMeant(true))
+	r.newLeader()
 	r.stays("7", 20)
 	r.newFill()
 	hits[9] = 50
@@ -296,6 +317,39 @@ func TestAChangeLastsIntoTheNextFillUnlessItWasAcknowledged(t *testing.T) {
 	r.at.Source++ // another detector
 	r.newFill()
 	r.stays("", 60)
+}
+
+func TestAGainThatWasMeantIsUsualAlthoughBoardsOfItsKindDiffer(t *testing.T) {
+	r, gains := withGains(t)
+	gains[7] = 0.5
+	r.becomes("7", 20)
+	r.CallMeant(true)
+	r.newFill()
+	r.second()
+	r.newLeader() // before anything is learnt again
+	r.stays("", 60)
+	r.newFill()
+	r.stays("", 60)
+	delete(gains, 7)
+	r.becomes("7", 20)
+}
+
+func TestBoardsWhoseGainsWereAllMeantAreStillComparedWithEachOther(t *testing.T) {
+	r, gains := withGains(t)
+	r.stays("", 40)
+	for board := range boards {
+		gains[board] = 0.5
+	}
+	for range 20 {
+		r.second()
+	}
+	if n := len(r.Findings()); n != boards {
+		t.Fatalf("%d boards are named", n)
+	}
+	r.CallMeant(true)
+	gains[7] = 1
+	r.newFill()
+	r.becomes("7", 20)
 }
 
 func TestAMaskedBoardIsNeitherJudgedNorLearnt(t *testing.T) {
@@ -372,4 +426,33 @@ func TestOnlyAReferenceRunOutlastsAChangeOfMenu(t *testing.T) {
 	if f := r.Findings()[0]; f.Reference != 1 {
 		t.Errorf("the finding is %+v", f)
 	}
+}
+
+// withBroadBoard watches sizes. Board 7 has a fragment in that share of the events, and its sizes vary widely.
+func withBroadBoard(t *testing.T, share float64) (r *rig, factor *float64) {
+	r, factor = newRig(t, builtIn("board_sizes")), new(1.0)
+	r.event = func() {
+		for board := range boards {
+			if board != 7 {
+				r.enter(float64(board), 200)
+			} else if r.Float64() < share {
+				r.enter(7, *factor*128*math.Exp2(1.4*r.Float64()))
+			}
+		}
+	}
+	return r, factor
+}
+
+func TestAFaultThatOnlyLongerWindowsShowIsUnlearnt(t *testing.T) {
+	skipIfShort(t)
+	r, factor := withBroadBoard(t, 0.25)
+	r.stays("", 33)
+	*factor = 0.5
+	r.stays("", 32)
+	r.newLeader()
+	r.becomes("7", 130)
+	r.stays("7", 600)
+	*factor = 1
+	r.becomes("", 70)
+	r.stays("", 900)
 }

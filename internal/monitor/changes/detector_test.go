@@ -10,7 +10,6 @@ import (
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/emulator/beam"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/boardwatch"
 	"valmont.example/kestrel/internal/site/profile"
@@ -110,6 +109,8 @@ func TestAQuietBoardsHalvedGainIsNamedByTheLongerWindows(t *testing.T) {
 }
 
 func TestAQuietBoardsGainIsNamedIfItIsHalvedWhileTheUsualIsLearnt(t *testing.T) {
-	board, named := halveAQuietBoard(t, 41, 1100) // which covers three of the longest windows
-	openbug.Expect(t, named[board] == 0, "an early fault of a quiet board is learnt as usual")
+	const halvedAt = 41
+	if board, named := halveAQuietBoard(t, halvedAt, 1100); named[board] <= halvedAt || len(named) != 1 {
+		t.Errorf("the gain of board %d is halved in second %d, and these are named: %v", board, halvedAt, named)
+	}
 }

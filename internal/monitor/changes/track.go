@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/histogram"
@@ -24,7 +25,9 @@ var windowLengths = [...]int{1, 8, 64}
 type track struct {
 	trackRecord
 	layout
-	usual   sample
+	usual sample
+	// first is the earliest of the usual counts, which are each row's own (usual.go).
+	first   sample
 	windows [len(windowLengths)]window
 }
 
@@ -32,10 +35,13 @@ type track struct {
 type trackRecord struct {
 	// Menu is the version under which the usual counts were learnt.
 	Menu string `json:"menu"`
-	// Counts and Events are the usual ones, the first encoded as package histogram says. Windows is how many they are made of.
-	Counts  []byte   `json:"counts"`
-	Events  []uint64 `json:"events"`
-	Windows int      `json:"windows"`
+	// level and First are filled in only for a record, but for the number of windows.
+	level
+	First packed `json:"first,omitzero"`
+	// Levels are the usual counts at other luminosities, the oldest first.
+	Levels []level `json:"levels,omitempty"`
+	// Apart has the boards that are meant to differ from the others of their kind.
+	Apart []int `json:"apart,omitempty"`
 	// Found is by row.
 	Found map[int]*Finding `json:"found,omitempty"`
 }
@@ -60,11 +66,11 @@ type streak struct {
 
 func newTrack(s histogram.Spec, r trackRecord) *track {
 	t := &track{trackRecord: r, layout: layoutOf(s)}
-	t.usual = t.emptySample()
-	if entries, _ := histogram.Entries(r.Counts); len(entries) == 1 && len(r.Events) == t.rows && entries[0].AddTo(t.usual.cells) == nil {
-		t.usual.events = r.Events
-	} else {
-		t.usual, t.Windows, t.Found = t.emptySample(), 0, nil
+	var sound bool
+	t.first, _ = t.unpack(r.First)
+	if t.usual, sound = t.unpack(r.packed); !sound {
+		t.Levels, t.Found = nil, nil
+		t.learnAfresh()
 	}
 	if t.Found == nil {
 		t.Found = map[int]*Finding{}
@@ -74,8 +80,31 @@ func newTrack(s histogram.Spec, r trackRecord) *track {
 
 func (t *track) record() trackRecord {
 	r := t.trackRecord
-	r.Counts, r.Events = histogram.Append(nil, 0, 1, 1, t.usual.cells), t.usual.events
+	r.packed, r.First = pack(t.usual), pack(t.first)
 	return r
+}
+
+// packed is a sample as it is stored. Counts is encoded as package histogram says.
+type packed struct {
+	Counts []byte   `json:"counts"`
+	Events []uint64 `json:"events"`
+}
+
+func pack(s sample) packed {
+	return packed{histogram.Append(nil, 0, 1, 1, s.cells), slices.Clone(s.events)}
+}
+
+// size is about that of its JSON.
+func (p packed) size() int { return len(p.Counts)*4/3 + 6*len(p.Events) }
+
+// unpack returns an empty sample, and false, for one that does not fit the layout.
+func (l *layout) unpack(p packed) (_ sample, sound bool) {
+	s := l.emptySample()
+	if entries, _ := histogram.Entries(p.Counts); len(entries) != 1 || len(p.Events) != l.rows || entries[0].AddTo(s.cells) != nil {
+		return l.emptySample(), false
+	}
+	copy(s.events, p.Events)
+	return s, true
 }
 
 // restart begins all windows at these counts of the run.
@@ -107,8 +136,15 @@ func (t *track) advance(h model.Histogram, at Moment) (learnt bool) {
 			usual, against.Reference = t.between(&window{}, model.Histogram{Events: r.Events, Cells: r.Cells}), r.Run
 		}
 		verdicts, common := t.compare(counts, usual)
-		if calm := t.note(w, verdicts, against); i == 0 && h.Reference == nil {
-			learnt = t.learn(counts, calm, common)
+		switch {
+		case h.Reference != nil:
+			t.note(w, verdicts, against)
+		case i == 0:
+			learnt = t.learn(counts, t.note(w, verdicts, against), common)
+		default:
+			diluted := t.compareWithFirst(counts, verdicts)
+			t.note(w, verdicts, against)
+			learnt = t.unlearn(diluted) || learnt
 		}
 		*w = window{began: at.Time, cells: h.Cells, events: h.Events, start: at.Place, before: w.start, streaks: w.streaks}
 	}
@@ -151,7 +187,7 @@ func (t *track) note(w *window, verdicts []verdict, template Finding) (calm bool
 				t.Found[row] = found
 			}
 			if found != nil && template.Length <= found.Length && s.windows >= persistence { // the shortest that sees it will end it
-				template.Board, template.What, template.Since, template.Acknowledged = t.board(row), v.what, found.Since, found.Acknowledged
+				template.Board, template.What, template.Since, template.Meant = t.board(row), v.what, found.Since, found.Meant
 				*found = template
 			}
 		case v.known && v.strength < cleared && found != nil && found.Length == template.Length:

@@ -12,6 +12,8 @@ const (
 	learningWindows = 64
 	// movedLuminosity is the factor by which the boards must have changed together for the usual to be learnt afresh.
 	movedLuminosity = 1.1
+	// A row's first counts are those of the first firstWindows, and of as many more as it takes to have firstEntries.
+	firstWindows, firstEntries = 8, 200
 	// leastAlike is how many boards it takes to tell which of them is odd.
 	leastAlike = 3
 )
@@ -19,8 +21,12 @@ const (
 // learn takes one of the shortest windows, after it has been judged. While any row differs, only the rows of which too
 // little is known learn. The others must stay of one luminosity, or they could not be compared with each other.
 func (t *track) learn(window sample, calm bool, common float64) (learnt bool) {
-	if calm && math.Abs(math.Log(common)) > math.Log(movedLuminosity) {
-		t.usual, t.Windows = t.emptySample(), 0
+	if math.Abs(math.Log(common)) > math.Log(movedLuminosity) {
+		if t.changeLevel(window, common) {
+			return true // the next window is judged against that, before any is learnt
+		} else if calm {
+			t.learnAfresh()
+		}
 	}
 	growing := calm && t.Windows < learningWindows
 	if growing {
@@ -29,18 +35,51 @@ func (t *track) learn(window sample, calm bool, common float64) (learnt bool) {
 	typical := t.typicalRows(window)
 	for row, events := range window.events {
 		cells := t.row(window, row)
+		if first := t.count(t.first, row); growing && (t.Windows <= firstWindows || min(first.entries, first.events) < firstEntries) {
+			t.add(t.first, row, cells, events)
+		}
 		if known := t.usual.events[row] >= leastEvents; events == 0 || known && !growing {
 			continue
-		} else if !known && typical[row] != nil {
+		} else if !known && typical[row] != nil && !slices.Contains(t.Apart, t.board(row)) {
 			cells, events = typical[row], sum(typical[row])
 		}
-		usual := t.row(t.usual, row)
-		for i, n := range cells {
-			usual[i] += n
-		}
-		t.usual.events[row], learnt = t.usual.events[row]+events, true
+		t.add(t.usual, row, cells, events)
+		learnt = true
 	}
 	return learnt
+}
+
+func (l *layout) add(to sample, row int, cells []uint64, events uint64) {
+	sums := l.row(to, row)
+	for i, n := range cells {
+		sums[i] += n
+	}
+	to.events[row] += events
+}
+
+func (t *track) learnAfresh() { t.usual, t.first, t.Windows = t.emptySample(), t.emptySample(), 0 }
+
+// compareWithFirst takes one of the longer windows. A change that only these can show may have been learnt from the shortest
+// meanwhile. So a row that differs more from its first counts than from the usual gets that verdict, and is returned.
+func (t *track) compareWithFirst(window sample, verdicts []verdict) (diluted []int) {
+	ofFirst, _ := t.compare(window, t.first)
+	for row, v := range ofFirst {
+		if v.strength > max(verdicts[row].strength, 1) {
+			verdicts[row], diluted = v, append(diluted, row)
+		}
+	}
+	return diluted
+}
+
+// unlearn puts those of the rows that have a finding back to their first counts, so that a repair ends the finding.
+func (t *track) unlearn(rows []int) (changed bool) {
+	for _, row := range rows {
+		if t.Found[row] != nil {
+			copy(t.row(t.usual, row), t.row(t.first, row))
+			t.usual.events[row], changed = t.first.events[row], true
+		}
+	}
+	return changed
 }
 
 // typicalRows returns, for each board that is known to be like some others, the median of their distributions. Such a board
@@ -78,10 +117,28 @@ func (l *layout) typicalRows(window sample) map[int][]uint64 {
 	return typical
 }
 
+// setApart has these boards, whose changes were meant, learn their own counts and not those of their kind. If most of a kind
+// have changed, they are what is typical of it, and none of them is set apart.
+func (t *track) setApart(meant []int) {
+	var apart []int
+	for _, kind := range boardwatch.Alike(&t.Spec) {
+		odd := slices.DeleteFunc(slices.Clone(kind), func(board int) bool {
+			return !slices.Contains(meant, board) && !slices.Contains(t.Apart, board)
+		})
+		if 2*len(odd) <= len(kind) {
+			apart = append(apart, odd...)
+		}
+	}
+	t.Apart = apart
+}
+
 // forget makes a row learn afresh.
 func (t *track) forget(row int) {
-	clear(t.row(t.usual, row))
-	if t.usual.events[row] = 0; !t.byBoard {
+	for _, s := range []sample{t.usual, t.first} {
+		clear(t.row(s, row))
+		s.events[row] = 0
+	}
+	if t.Levels = nil; !t.byBoard {
 		t.Windows = 0
 	}
 }

@@ -4,7 +4,6 @@
 //
 //	~histograms/runs          the size of each run's record
 //	~histograms/run/N         a run's histograms
-//	~histograms/menu/FAMILY   the histograms of a family of menus, if they differ from those that its stored texts may have
 package histograms
 
 import (
@@ -14,11 +13,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"k8s.io/utils/lru"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -44,6 +45,8 @@ type Config struct {
 	Get func(key string) ([]byte, error)
 	// Menu parses a stored menu.
 	Menu func(version string) (*menu.Menu, error)
+	// Family returns the histograms that a [menu.Menu.Family] was last given, and false if it never was.
+	Family func(family string) (model.FamilyHistograms, bool)
 	// Boards is how many the detector has.
 	Boards int
 	Log    *slog.Logger
@@ -55,9 +58,9 @@ type Book struct {
 	config    Config
 	keptBytes int
 
-	declaring sync.Mutex // guards the next two, and is never taken under mu
-	declared  *lru.Cache // by version
-	families  map[string]familyRecord
+	declaring sync.Mutex    // is held while a declaration is made, and never taken under mu
+	declared  *lru.Cache    // by declaredKey
+	edits     atomic.Uint64 // counts the calls of ForgetDeclared
 
 	mu      sync.Mutex
 	sizes   map[ids.Run]int // of the runs that are kept; nil until it has been read
@@ -75,7 +78,7 @@ type lastReport struct {
 	saves        []*save
 }
 
-// save stands for counts or declarations on their way to the quorum.
+// save stands for counts on their way to the quorum.
 type save struct{ done chan struct{} }
 
 func newSave() *save { return &save{make(chan struct{})} }
@@ -114,7 +117,7 @@ func (c Changes) Committed() {
 // NewBook resumes from the records that earlier leaders have committed.
 func NewBook(c Config) *Book {
 	return &Book{
-		config: c, keptBytes: KeptBytes, declared: lru.New(mostDeclared), families: map[string]familyRecord{},
+		config: c, keptBytes: KeptBytes, declared: lru.New(mostDeclared),
 		runs: map[ids.Run]*run{}, reports: map[string]lastReport{},
 	}
 }

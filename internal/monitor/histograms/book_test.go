@@ -24,6 +24,7 @@ type rig struct {
 	t       *testing.T
 	records map[string][]byte
 	menus   map[string]*menu.Menu
+	given   map[string]model.FamilyHistograms
 	version string
 	now     time.Time
 	reports uint64
@@ -32,7 +33,7 @@ type rig struct {
 const oneBin = "pt: {of: toy_particles, x: pt, bins: [1, 0, 1]}"
 
 func newRig(t *testing.T, histograms string) *rig {
-	r := &rig{t: t, records: map[string][]byte{}, menus: map[string]*menu.Menu{}, now: time.Unix(1e9, 0)}
+	r := &rig{t: t, records: map[string][]byte{}, menus: map[string]*menu.Menu{}, given: map[string]model.FamilyHistograms{}, now: time.Unix(1e9, 0)}
 	r.newLeader()
 	r.put(histograms)
 	return r
@@ -42,6 +43,10 @@ func (r *rig) newLeader() {
 	r.Book = NewBook(Config{
 		Get:  func(key string) ([]byte, error) { return r.records[key], nil },
 		Menu: func(version string) (*menu.Menu, error) { return r.menus[version], nil }, Log: slog.New(slog.DiscardHandler),
+		Family: func(family string) (model.FamilyHistograms, bool) {
+			record, edited := r.given[family]
+			return record, edited
+		},
 	})
 }
 
@@ -53,15 +58,16 @@ func (r *rig) must(err error) {
 }
 
 // put stores the toy menu with these histograms. The ledger keeps a version's first text.
-func (r *rig) put(histograms string) (changed bool) {
+func (r *rig) put(histograms string) {
 	m := menutest.Parse(r.t, menutest.Text+"histograms: {"+histograms+"}")
 	if r.version = m.Version; r.menus[m.Version] == nil {
 		r.menus[m.Version] = m
 	}
-	_, changed, err := r.Declare(m, r.now)
+	watch, err := m.WatchText()
 	r.must(err)
+	r.given[m.Family()] = model.FamilyHistograms{Watch: watch, Given: r.now}
+	r.ForgetDeclared()
 	r.commit()
-	return changed
 }
 
 // commit also lets five seconds pass.
@@ -139,16 +145,14 @@ func TestCountsAreConfirmedOnlyOnceTheNextLeaderHasThem(t *testing.T) {
 	r.want(userapi.HistogramQuery{Run: 2}, "")
 }
 
-func TestAVersionHasTheHistogramsThatWereStoredLast(t *testing.T) {
+func TestAVersionHasTheHistogramsThatItWasGivenLast(t *testing.T) {
 	r := newRig(t, oneBin)
 	off, err := r.menus[r.version].WithOff(menutest.Soft)
 	r.must(err)
 	r.menus[off.Version] = off
 	r.add(r.report(1, 10))
 	underWay := r.report(1, 1)
-	if r.put(oneBin) || !r.put(strings.Replace(oneBin, "[1,", "[2,", 1)) {
-		t.Error("a change of histograms is not told from none")
-	}
+	r.put(strings.Replace(oneBin, "[1,", "[2,", 1))
 	r.newLeader()
 	if bins := r.specs(off.Version)[0].Axes[0].Bins; bins != 2 {
 		t.Errorf("with a line off, the menu's histogram has %d bins", bins)
@@ -159,9 +163,9 @@ func TestAVersionHasTheHistogramsThatWereStoredLast(t *testing.T) {
 	if r.put(""); len(r.specs(r.version)) > 0 {
 		t.Error("histograms that were taken out are still declared")
 	}
-	clear(r.records)
+	clear(r.given)
 	if r.newLeader(); len(r.specs(r.version)) != 1 {
-		t.Error("with control's disks lost, the stored text's histograms do not count")
+		t.Error("until an edit, the stored text's histograms do not count")
 	}
 }
 
@@ -195,7 +199,7 @@ func TestTheOldestRunsAreDeletedButNotAReference(t *testing.T) {
 		t.Errorf("%d runs are in memory", len(r.runs))
 	}
 	r.newLeader()
-	if kept := r.find(userapi.HistogramQuery{}).Kept; len(kept) != 40 || kept[0] != 2 || kept[1] != 22 || len(r.records) != 42 {
+	if kept := r.find(userapi.HistogramQuery{}).Kept; len(kept) != 40 || kept[0] != 2 || kept[1] != 22 || len(r.records) != 41 {
 		t.Errorf("runs %v are kept, in %d records", kept, len(r.records))
 	}
 }

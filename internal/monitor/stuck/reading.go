@@ -25,8 +25,9 @@ type reading struct {
 	model.BoardFindings
 	block  time.Duration
 	boards []Board
-	// These two are as in model.StillBoard.
-	from  []uint64
+	// from has, for each board, the first block that is to be flagged if the board is stuck.
+	from []uint64
+	// found has, for each stuck board, the step of beam time in which it was found stuck.
 	found []int64
 }
 

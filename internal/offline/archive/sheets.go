@@ -148,7 +148,7 @@ func (r *Reader) ReadInWindows(ctx context.Context, b model.Block, choice Choice
 	return w.pass(ctx, e, each)
 }
 
-// window gathers the chosen verdicts of some stretches.
+// window gathers the chosen verdicts of one range of IDs, which [Reader.ReadInWindows] then hands to its caller.
 type window struct {
 	digests parcel.Digests
 	held    map[int]ids.Set // by source

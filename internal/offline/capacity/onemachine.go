@@ -8,11 +8,11 @@ const OneMachineResource model.Resource = "machine"
 // oneMachineCost is the processor time of all roles and the synthetic detector together, apart from judging. Its nodes
 // are the readouts. It is fitted to fills on busy 32-core machines, where a byte costs more than on a small machine
 // because all cores wait for the same memory (journal/planning-one-machine.md).
-var oneMachineCost = cost{perGB: 1.15, perMessage: 100e-6, perNodeS: 0.008}
+var oneMachineCost = cost{perGB: 1.08, perMessage: 100e-6, perNodeS: 0.0055}
 
 const (
 	// recordS is the further time for each readout's record of an event, whatever its size.
-	recordS = 260e-9
+	recordS = 82e-9
 	// usableShare is the share of a shared machine's cores that can be busy before slices begin to wait. The nodes work
 	// in bursts, and each waits for the others.
 	usableShare = 0.8

@@ -18,12 +18,12 @@ func onOneMachine(t *testing.T, name string, rate, diskMBS float64) Plan {
 
 // The wanted figures were measured, and the costs are fitted to them: journal/planning-one-machine.md has the fills.
 func TestThePlanForOneMachineAgreesWithRealFills(t *testing.T) {
-	few, many := onOneMachine(t, "reference", 133_000, 1500), onOneMachine(t, "fan-in", 60_000, 1500)
-	near(t, "the cores with 8 readouts", few.OneMachine.Cores, 23, 0.05)
-	near(t, "the cores with 480 readouts", many.OneMachine.Cores, 23, 0.05)
-	near(t, "the cores with 480 idle readouts", onOneMachine(t, "fan-in", 6000, 1500).OneMachine.Cores, 6.2, 0.05)
-	near(t, "the ceiling with 8 readouts", few.CeilingRate, 133_000, 0.25)
-	near(t, "the ceiling with 480 readouts", many.CeilingRate, 60_000, 0.25)
+	few, many := onOneMachine(t, "reference", 135_000, 1500), onOneMachine(t, "fan-in-faults", 95_000, 1500)
+	near(t, "the cores with 8 readouts", few.OneMachine.Cores, 22, 0.05)
+	near(t, "the cores with 480 readouts", many.OneMachine.Cores, 24, 0.05)
+	near(t, "the cores with 480 idle readouts", onOneMachine(t, "fan-in", 6000, 1500).OneMachine.Cores, 4.3, 0.05)
+	near(t, "the ceiling with 8 readouts", few.CeilingRate, 135_000, 0.25)
+	near(t, "the ceiling with 480 readouts", many.CeilingRate, 95_000, 0.25)
 }
 
 func TestAllStoresOfOneMachineShareItsDisk(t *testing.T) {

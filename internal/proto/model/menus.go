@@ -33,6 +33,8 @@ type Menu struct {
 	Failing []string `json:"failing,omitempty"`
 	// OffStreams is the streams for which every event is unexamined because of those lines, whatever the prescales do.
 	OffStreams []string `json:"off_streams,omitempty"`
+	// Histograms is those of the file, in the reply to storing one. It is never stored.
+	Histograms *FileHistograms `json:"histograms,omitempty"`
 }
 
 // MenuBudget bounds the texts of menus that travel in one message. Offer it the newest first. It admits two, which

@@ -32,7 +32,7 @@ type FillRecord struct {
 	Exact bool `json:"exact"`
 }
 
-// RecordsOfFills adds runs up by fill, and returns the newest fill first. The runs must be in order. following has the
+// RecordsOfFills adds runs up by fill, and returns the newest fill first. The runs must be in order of fill. following has the
 // losses of the runs that may have lost more than their closed blocks show.
 func RecordsOfFills(runs []RunInfo, following map[ids.Run]Losses) (fills []FillRecord) {
 	for _, r := range runs {

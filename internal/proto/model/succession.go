@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -15,6 +16,12 @@ func (o *Orders) Line(readouts []site.Node) []site.Node {
 		line = append(line, o.Address(readouts[i]))
 	}
 	return line
+}
+
+// Watchers is the front of the Line. Builders stand by for those nodes.
+func (o *Orders) Watchers(readouts []site.Node) []site.Node {
+	line := o.Line(readouts)
+	return line[:min(len(line), timing.Watchers)]
 }
 
 // ReadoutsInLine is the readouts' part of the order of succession, on a site with the given number of readouts. Before

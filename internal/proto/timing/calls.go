@@ -2,6 +2,10 @@ package timing
 
 import "time"
 
+// Watchers is how many nodes at the front of the order of succession watch all the readouts. Each of the rest watches only
+// its own. Only watchers take over from a dispatcher that lacks builders, since the whole farm may be down.
+const Watchers = 3
+
 // The first readouts in the order of succession are the sentinels. The dispatcher and the hosts that watch it call them
 // at least each SentinelEvery, so a host can replace a dispatcher that has called none for SentinelSilence.
 const (

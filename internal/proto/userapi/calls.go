@@ -25,7 +25,7 @@ var (
 	CallStartRun     = rpc.Call[StartRun, model.Run]{Path: "/v1/runs/start", Access: rpc.ForOperators}
 	CallStopRun      = rpc.Call[StopRun, model.Run]{Path: "/v1/runs/stop", Access: rpc.ForOperators}
 	CallPutMenu      = rpc.Call[MenuFile, model.Menu]{Path: "/v1/menus/put", Access: rpc.ForOperators}
-	CallSwitchMenu   = rpc.Call[MenuRef, model.Menu]{Path: "/v1/menus/switch", Access: rpc.ForOperators}
+	CallSwitchMenu   = rpc.Call[SwitchMenu, model.Menu]{Path: "/v1/menus/switch", Access: rpc.ForOperators}
 	CallMoveBacklog  = rpc.Call[MoveBacklog, Moved]{Path: "/v1/stage2/move", Access: rpc.ForOperators}
 	CallHoldStageTwo = rpc.Call[Hold, rpc.None]{Path: "/v1/stage2/hold", Access: rpc.ForOperators}
 	CallSetStanding  = rpc.Call[SetStanding, rpc.None]{Path: "/v1/nodes/standing", Access: rpc.ForOperators}

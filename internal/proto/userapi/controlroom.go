@@ -26,11 +26,18 @@ func (c *Client) Alarms(ctx context.Context) ([]model.AlarmRecord, error) {
 // AlarmRef names an alarm.
 type AlarmRef struct {
 	Name string `json:"name"`
+	// Usual, for board_changed or histogram_changed, says that the change was meant, so that the next run takes it as usual.
+	Usual bool `json:"usual,omitempty"`
 }
 
 // Acknowledge says that the caller has seen an alarm. That holds until it ends or gets worse.
 func (c *Client) Acknowledge(ctx context.Context, name string) error {
-	return rpc.Tell(rpc.AsOneCommand(ctx), c.conn, CallAcknowledge, AlarmRef{name})
+	return c.AcknowledgeAs(ctx, AlarmRef{Name: name})
+}
+
+// AcknowledgeAs is Acknowledge with all the request's fields.
+func (c *Client) AcknowledgeAs(ctx context.Context, alarm AlarmRef) error {
+	return rpc.Tell(rpc.AsOneCommand(ctx), c.conn, CallAcknowledge, alarm)
 }
 
 // Lines returns the rate of each line, in the menu's order.

@@ -39,6 +39,13 @@ type MenuRef struct {
 	Default bool `json:"default,omitempty"`
 }
 
+// SwitchMenu is a request to put a stored menu in force.
+type SwitchMenu struct {
+	MenuRef
+	// Histograms, as storing a file has returned them, become those of the menu. Without them it keeps its own.
+	Histograms *model.FileHistograms `json:"histograms,omitempty"`
+}
+
 // PutMenu checks and stores a menu, without putting it in force.
 func (c *Client) PutMenu(ctx context.Context, name string, text []byte) (model.Menu, error) {
 	return c.PutMenuFile(ctx, MenuFile{Name: name, Text: text})
@@ -51,12 +58,17 @@ func (c *Client) PutMenuFile(ctx context.Context, file MenuFile) (model.Menu, er
 
 // SwitchMenu puts a stored menu in force from a coming block boundary.
 func (c *Client) SwitchMenu(ctx context.Context, version string) (model.Menu, error) {
-	return rpc.Command(ctx, c.conn, CallSwitchMenu, MenuRef{Version: version}, MenuWait)
+	return c.SwitchToStored(ctx, model.Menu{Version: version})
+}
+
+// SwitchToStored is SwitchMenu for what PutMenu has returned. The version gets that file's histograms.
+func (c *Client) SwitchToStored(ctx context.Context, stored model.Menu) (model.Menu, error) {
+	return rpc.Command(ctx, c.conn, CallSwitchMenu, SwitchMenu{MenuRef{Version: stored.Version}, stored.Histograms}, MenuWait)
 }
 
 // OfferMenu puts a stored menu in force if none is yet, and records that nobody chose it.
 func (c *Client) OfferMenu(ctx context.Context, version string) error {
-	_, err := rpc.Command(ctx, c.conn, CallSwitchMenu, MenuRef{Version: version, Default: true}, MenuWait)
+	_, err := rpc.Command(ctx, c.conn, CallSwitchMenu, SwitchMenu{MenuRef: MenuRef{Version: version, Default: true}}, MenuWait)
 	return err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 )
 
@@ -15,6 +16,8 @@ type MoveBacklog struct {
 	Force bool `json:"force,omitempty"`
 	// Tried, with Force, lists the menus that the caller's own trial has covered. The move is refused if it would reach another.
 	Tried []string `json:"tried,omitempty"`
+	// Histograms, as storing a file has returned them, become those of the menu. Without them it keeps its own.
+	Histograms *model.FileHistograms `json:"histograms,omitempty"`
 }
 
 // Moved tells what became of each menu in the backlog.

@@ -23,6 +23,8 @@ type StartRun struct {
 	Beam     []profile.Phase `json:"beam,omitempty"`     // none: constant until stopped
 	// Number is the number that the run is to have. It must be above every number yet used. With 0, control takes the next.
 	Number ids.Run `json:"run,omitempty"`
+	// Histograms, as storing a file has returned them, become those of the menu. Without them it keeps its own.
+	Histograms *model.FileHistograms `json:"histograms,omitempty"`
 	// DefaultMenu lets a run with outside feeders start under a menu that nobody chose, which is the toy detector's.
 	DefaultMenu bool `json:"default_menu,omitempty"`
 	// Partial starts with fewer farm nodes and stores than the site needs, as long as one farm node

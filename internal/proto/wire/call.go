@@ -74,6 +74,9 @@ type Regard struct {
 	Outvoted bool
 	// Awaited means that other readouts' events need its feeders, so it must not end the fill for lack of those.
 	Awaited bool
+	// SomeWait means that a readout has not ended a stopped fill and is not Overdue, and SomeUnresolved that one has not
+	// ended it and is not Resolved. See FillStatus.
+	SomeWait, SomeUnresolved bool
 }
 
 // Call is a dispatcher's message to a readout, sent on a timer and on any news. The readout answers with a Status.
@@ -143,6 +146,8 @@ type FillStatus struct {
 	StopBlock uint64
 	// Synced means that the fill's end is on the readout's disk, and Unsaved that it has ended but its disk takes no writes.
 	Synced, Unsaved bool
+	// Overdue means that the readout would give up on its feeders. Resolved means that it has saved that it does, and takes none.
+	Overdue, Resolved bool
 	// Unfed means that the readout has ended the fill only because no feeder has come back to it.
 	Unfed bool
 	// Lacked is the IDs of which it had neither a fragment nor a release when it gave up on its feeders. It also gives up if
@@ -235,12 +240,16 @@ func (c *Call) Append(dst []byte) []byte {
 			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, bit(f.Abandoned), f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus), uint64(f.Clock.Beam), uint64(f.Clock.Age))
 			b = appendMissed(f.GivenUp.Append(f.Released.Append(b)), f.Begun)
 		}
-		holds := slices.ContainsFunc(c.Fills, func(f FillCall) bool { return len(f.Held) > 0 })
+		someUnfed := c.SomeWait || c.SomeUnresolved
+		holds := someUnfed || slices.ContainsFunc(c.Fills, func(f FillCall) bool { return len(f.Held) > 0 })
 		if c.Awaited || holds { // this comes last, where a program of site version 1 has stopped reading
 			b = appendNumbers(b, bit(c.Awaited))
 		}
 		for i := 0; holds && i < len(c.Fills); i++ { // and here one of site version 2 has
 			b = appendMissed(b, c.Fills[i].Held)
+		}
+		if someUnfed {
+			b = appendNumbers(b, bit(c.SomeWait), bit(c.SomeUnresolved))
 		}
 		return b
 	})
@@ -262,6 +271,9 @@ func DecodeCall(body []byte) (c Call, err error) {
 	for i := 0; i < len(c.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
 		c.Fills[i].Held = f.missed()
 	}
+	if len(f.Rest) > 0 {
+		c.SomeWait, c.SomeUnresolved = f.flag(), f.flag()
+	}
 	return c, errors.Join(f.err(), err)
 }
 
@@ -278,7 +290,8 @@ func (s *Status) Append(dst []byte) []byte {
 			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
 		}
-		placed := slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Begun)+len(f.Held) > 0 || f.PlacesSaved })
+		givesUp := slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return f.Overdue || f.Resolved })
+		placed := givesUp || slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Begun)+len(f.Held) > 0 || f.PlacesSaved })
 		if placed || slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away)+len(f.Lacked) > 0 || f.DropsAssumed || f.Unfed }) {
 			for i := range s.Fills { // these come last, where a program of site version 1 has stopped reading
 				b = s.Fills[i].Outages.Uncounted.Append(s.Fills[i].Outages.Away.Append(b))
@@ -293,6 +306,9 @@ func (s *Status) Append(dst []byte) []byte {
 		for i := 0; placed && i < len(s.Fills); i++ {
 			f := &s.Fills[i]
 			b = appendNumbers(appendMissed(appendMissed(b, f.Begun), f.Held), bit(f.PlacesSaved))
+		}
+		for i := 0; givesUp && i < len(s.Fills); i++ {
+			b = appendNumbers(b, bit(s.Fills[i].Overdue), bit(s.Fills[i].Resolved))
 		}
 		return b
 	})
@@ -321,6 +337,9 @@ func DecodeStatus(body []byte) (s Status, err error) {
 	}
 	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
 		s.Fills[i].Places, s.Fills[i].PlacesSaved = Places{f.missed(), f.missed()}, f.flag()
+	}
+	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
+		s.Fills[i].Overdue, s.Fills[i].Resolved = f.flag(), f.flag()
 	}
 	return s, errors.Join(f.err(), err)
 }

@@ -349,11 +349,15 @@ func (buf *Buffer) Rewind(again ids.Set) {
 	}
 }
 
-// Lacking is the IDs, marked or not, of which the buffer has neither a fragment nor a release.
+// Lacking is the IDs, marked or not, of which the buffer would have neither a fragment nor a release after End. The spill can
+// have fragments past the last mark that the journal has saved, and End drops those.
 func (buf *Buffer) Lacking() ids.Set {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	return buf.index.Lacking(ids.Range{End: board.MaxID}).Minus(buf.index.Released)
+	end := buf.index.Furthest().Head.NextID
+	lacking := buf.index.Lacking(ids.Range{End: end})
+	lacking.Add(ids.Range{First: end, End: board.MaxID})
+	return lacking.Minus(buf.index.Released)
 }
 
 // Release frees the events in s for good. It may repeat earlier releases, and

@@ -64,13 +64,12 @@ func (buf *Buffer) noteRelease() {
 
 // retract forgets the release of some IDs, so that feeders are told of it only once it has been saved anew.
 func (w *witness) retract(now time.Time, s ids.Set) {
-	if len(s) > 0 {
-		w.retractions, w.retractedAt = w.retractions+1, now
+	if w.retractions, w.retractedAt = w.retractions+1, now; len(s) > 0 {
 		w.released, w.recent, w.told = w.released.Minus(s), nil, min(w.told, s[0].First)
 	}
 }
 
-// Rewinding reports whether the journal has yet to forget the releases that Rewind has taken back.
+// Rewinding reports whether the journal has yet to forget the end and the releases that Rewind has taken back.
 func (buf *Buffer) Rewinding() bool {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()

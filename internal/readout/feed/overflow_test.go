@@ -9,6 +9,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
@@ -118,6 +119,37 @@ func TestARingsOverflowIsDeadTimeOnlyIfTheSiteCausedIt(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The ring is empty when the readout is back, so it is the site that fills it.
+func TestARingThatFillsOnlyAfterItsReadoutsReturnIsDeadTime(t *testing.T) {
+	givenUp := func(paused time.Duration) (gone bool) {
+		withPiped(t, func(p *piped) {
+			heedFor := func(d time.Duration) {
+				for range d / tickPeriod {
+					time.Sleep(tickPeriod)
+					p.server.Heed(merge.Regard{Reached: true})
+				}
+			}
+			d := p.drive(4, 2, 1<<16)
+			d.mark(0, 0)
+			heedFor(2 * time.Second)
+			time.Sleep(paused)
+			heedFor(300 * time.Millisecond)
+			d.write(p.packet(0, 1, 4, 5), p.sized(1, 9<<16/10))
+			d.mark(5, 2)
+			heedFor(200 * time.Millisecond)
+			d.write(p.packet(4, 5, 4, 5))
+			d.mark(10, 5)
+			p.wantHead(5)
+			gone = p.Refusal(ids.Range{End: board.MaxID}).Answer == wire.GivenUp
+		})
+		return gone
+	}
+	if !givenUp(0) {
+		t.Fatal("the overflow is not dead time even with no pause")
+	}
+	openbug.Expect(t, !givenUp(time.Second), "an overload just after a readout's return is blamed on its boards")
 }
 
 // Board 4's feeder is far ahead of board 5's, whose backlog is several times the readout's memory.

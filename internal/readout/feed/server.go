@@ -48,6 +48,7 @@ type Config struct {
 	BeamTime func(fill ids.Fill) time.Duration
 	// These are as in merge.Readout. They may be nil.
 	NoteOutage        func(fill ids.Fill, block uint64, lostIDs bool)
+	Barred            func(fill ids.Fill) bool
 	Resumable, Resume func(fill ids.Fill) bool
 	MayEndUnfed       func(fill ids.Fill) (may, holdsUpStop bool)
 	MayDrop           func(fill ids.Fill, knownMasks int, below uint64) bool
@@ -196,6 +197,10 @@ func (s surroundings) MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
 		return true, false
 	}
 	return s.server.MayEndUnfed(fill)
+}
+
+func (s surroundings) Barred(fill ids.Fill) bool {
+	return s.server.Barred != nil && s.server.Barred(fill)
 }
 
 func (s surroundings) Resumable(fill ids.Fill) bool {

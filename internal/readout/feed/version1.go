@@ -115,7 +115,8 @@ func (v *version1) offer(fills []*merge.Fill) ([]*merge.Fill, error) {
 	fill := fills[len(fills)-1]
 	if at := slices.IndexFunc(fills, func(r *merge.Fill) bool { return !r.Closed() && !r.Abandoned() }); at >= 0 {
 		fill = fills[at]
-	} else if fill.AwaitsReopening() {
+	}
+	if fill.AwaitsReopening() {
 		return nil, board.Refuse(board.CodeNoRun, "the run is ending, and will then be opened again for feeders that were away")
 	}
 	v.fill = fill

@@ -45,7 +45,7 @@ type Buffers interface {
 	Rewind(fill ids.Fill, again ids.Set)
 	// Rewinding reports whether a restart could still find the releases that Rewind has taken back.
 	Rewinding(fill ids.Fill) bool
-	// Lacking is the IDs, marked or not, of which the buffer has neither a fragment nor a release.
+	// Lacking is the IDs, marked or not, of which the buffer would have neither a fragment nor a release if the fill ended now.
 	Lacking(fill ids.Fill) ids.Set
 }
 
@@ -75,7 +75,9 @@ type Follower struct {
 	calledAt   time.Time
 	left       bool
 	regard     wire.Regard
+	informed   bool // a dispatcher that has heard from the readouts has called this process, and had no newer orders
 	wrongHead  *WrongHead
+	overdue    overdue
 	reopened   reopened
 	fedToStop  wire.FillID // the last fill that the site is known to have marked up to its stop
 	absence    absence
@@ -85,8 +87,6 @@ type Follower struct {
 	// unrecalled has the saved orders of each fill, until recallTold has dealt with it.
 	unrecalled map[wire.FillID]model.OpenFill
 	clocks     map[wire.FillID]*beamClock
-	// foundReopened is the fill that an earlier process had opened again for its feeders, or 0.
-	foundReopened ids.Fill
 }
 
 // WrongHead is where a readout's marks have stopped, after its event counter ran ahead.
@@ -104,7 +104,7 @@ func New(now time.Time, c Config, state State) *Follower {
 	return &Follower{
 		Config: c, state: state, synced: state, calledAt: now, told: map[wire.FillID]*toldOfFill{},
 		absence: absenceAtStart(now, c.Buffer, len(state.Fills) == 0), unrecalled: unrecalled, clocks: map[wire.FillID]*beamClock{},
-		foundReopened: state.reopenedFill(),
+		regard: wire.Regard{SomeUnresolved: true}, // until a dispatcher says otherwise
 	}
 }
 
@@ -119,8 +119,10 @@ func (f *Follower) Obey(orders model.Orders) {
 func (f *Follower) Step(now time.Time) {
 	f.wake(now)
 	f.noteHungWrite(now)
+	f.overdue.step()
 	f.noteEnds()
 	f.settleLeftovers()
+	f.noteCurrent()
 }
 
 // Ready reports whether a fill could start: control knows of every fill that this
@@ -173,11 +175,13 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 	f.adopt(call.Orders)
 	followed := f.follows(now, call.Claim)
 	if followed {
-		awaited := call.Awaited || f.regard.Awaited && !call.Informed // a dispatcher that has only just begun cannot know
-		f.regard = call.Regard
-		f.regard.Awaited = awaited
+		was := f.regard
+		if f.regard = call.Regard; !call.Informed { // a dispatcher that has only just begun cannot know
+			f.regard.Awaited, f.regard.SomeWait, f.regard.SomeUnresolved = call.Awaited || was.Awaited, was.SomeWait, true
+		}
 	}
 	if followed && call.Informed && !call.Epoch.After(f.state.Orders.Epoch()) {
+		f.informed = true
 		f.absence.calls = max(f.absence.calls-1, 0)
 		f.absence.told = f.absence.told || call.Candidate != wire.CandidateOf(f.Self)
 	}
@@ -204,7 +208,7 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 			}
 			released := about.Released
 			if !call.Epoch.Over(about.Number) {
-				released, givenUp = f.withoutUnfed(about.Number, released), f.withoutUnfed(about.Number, givenUp)
+				released, givenUp = f.state.withoutUnfed(about.Number, released), f.state.withoutUnfed(about.Number, givenUp)
 			}
 			f.Buffers.Free(about.Number, released, givenUp)
 		}
@@ -215,8 +219,8 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 		if about.StopBlock != 0 && about.FromBlock >= about.StopBlock { // a dispatcher asks from the last boundary that it has
 			f.fedToStop = about.FillID
 		}
-		if followed && call.Awaited {
-			f.takeBackUnfedEnd(about.Number)
+		if followed && call.Informed {
+			f.reconsider(about.Number)
 		}
 		own := f.statusOf(now, about, call)
 		if followed {
@@ -233,14 +237,24 @@ func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call
 	if s.FillProgress, _ = f.Buffers.Progress(about.Number, about.FromBlock, about.Count); call.Brief {
 		s.Released = nil
 	} else if f.reopened.fill != about.Number && !fill.Refed {
-		s.Released = f.withoutUnfed(about.Number, s.Released)
+		s.Released = f.state.withoutUnfed(about.Number, s.Released)
+	}
+	if fill.outdated() && f.state.Orders.Epoch().Over(about.Number) {
+		s.Ended, s.Released = false, nil
 	}
 	s.Clock = f.beamTime(now, fill, about.Clock, s.BeamNs)
+	beamIsOver := f.state.Orders.Epoch().Over(about.Number) || fill.StopBlock != 0 && s.Clock.Beam > time.Duration(fill.StopBlock)*fill.Block+f.Buffer
+	if fill.External && (s.Ended || s.Load.SpillFill < 1 && beamIsOver) {
+		s.Load.MemoryFill = 0 // feeders fill it at once with a backlog, but no event is coming that cannot wait
+	}
 	s.Missed = f.noteTold(about, call.Standing, &s.FillProgress)
 	s.Places = f.state.fill(about.Number).Places
 	s.PlacesSaved = synced != nil && covers(synced.Places, s.Places)
 	s.Dropped, s.DropsAssumed = f.droppedWithout(about.Number)
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
+	if !f.state.Orders.Epoch().Over(about.Number) {
+		s.Overdue, s.Resolved = f.overdue.fill == about.Number || fill.gaveUp(), f.resolved(about.Number)
+	}
 	if s.Unfed = s.Ended && fill.Unfed; s.Ended {
 		s.Lacked = fill.Lacked
 	}

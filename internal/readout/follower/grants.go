@@ -14,10 +14,19 @@ func (s *State) Fence(fill ids.Fill, events ids.Range, arrived bool) wire.Answer
 	switch open := s.fill(fill); {
 	case s.Orders.Finished(fill):
 		return wire.Deposed
-	case open == nil || !arrived || open.End != nil && events.End > *open.End:
+	case open == nil || !arrived || open.outdated() || open.End != nil && events.End > *open.End:
 		return wire.NotYet
 	}
 	return wire.Sent
+}
+
+// FreedByGrant leaves out of a grant's release the IDs that the fill's feeders may be asked for again. A builder that was held
+// up can bring a release from before the fill's end. Only a call says how old its news is, so those IDs wait for one.
+func (s *State) FreedByGrant(fill ids.Fill, gone ids.Set) ids.Set {
+	if s.Orders.LateFill(fill) == nil && s.fill(fill).gaveUp() { // the IDs may be named before this release is taken
+		return nil
+	}
+	return s.withoutUnfed(fill, gone)
 }
 
 // Releases takes the releases that ride on grants. It is safe for concurrent use.

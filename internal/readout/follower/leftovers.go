@@ -29,7 +29,9 @@ func (f *Follower) settleLeftovers() {
 		}
 		if f.owes(f.state.fill(number)) {
 			f.stopAt(number, 1)
-			f.abandon(number)
+			if !f.needsFeedersStill(f.state.fill(number)) {
+				f.abandon(number)
+			}
 			f.makeRoom(number)
 			continue
 		}
@@ -122,9 +124,21 @@ func (f *Follower) keptCount(late *model.LateFill) bool {
 	return late.EndNs > 0 && own.BeamNs > late.EndNs && own.Filled <= late.Released+uint64(timesRate*perNs*float64(own.BeamNs-late.EndNs))+byChance
 }
 
+// Unbuilt returns a leftover fill that has events in memory while no fill is open, or 0. A new fill must wait for those
+// to be built or spilled, since makeRoom would give them up.
+func (f *Follower) Unbuilt() ids.Fill {
+	for _, number := range f.state.Leftovers() {
+		if own, _ := f.Buffers.Progress(number, 0, 1); len(f.state.Orders.Open) == 0 && own.Load.Age > 0 {
+			return number
+		}
+	}
+	return 0
+}
+
 // makeRoom gives up the events of a leftover fill that the spill has not taken, once a newer fill is open. The leftover
 // is built only after that newer fill, whose whole events need the memory now. The events given up are recorded as dead
-// time when the leftover is built.
+// time when the leftover is built. Since a start waits for Unbuilt, that needs a readout which was away or masked at the
+// start, or a feeder that returned during it.
 func (f *Follower) makeRoom(number ids.Fill) {
 	if own, _ := f.Buffers.Progress(number, 0, 1); len(f.state.Orders.Open) > 0 && own.Load.Age > f.Buffer*3/4 {
 		f.Buffers.Free(number, nil, ids.Of(ids.Range{First: own.Load.Oldest, End: own.NextID}))

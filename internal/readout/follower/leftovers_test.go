@@ -6,7 +6,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
@@ -111,7 +110,7 @@ func (*unspilled) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
 	return wire.FillProgress{NextID: 100, Filled: 100, Boundaries: []uint64{0}, Load: wire.Load{Oldest: 10, Age: time.Minute, SpillFill: 1}}, true
 }
 
-func TestWithNoSpillWhatAFeederHasBroughtOutlivesTheNextFillsStart(t *testing.T) {
+func TestWithNoSpillWhatAFeederHasBroughtHoldsUpTheNextFillsStart(t *testing.T) {
 	fill, b := model.Fill{Number: 2, Period: model.Period{Start: time.Now(), Block: time.Second}}, &unspilled{}
 	next := model.Fill{Number: 3, Period: model.Period{Start: fill.Start.Add(time.Hour), Block: time.Second}}
 	late := []model.LateFill{{OpenFill: model.OpenFill{Fill: fill}, Blocks: 1, End: 10, Released: 10, CutShort: true}}
@@ -120,6 +119,11 @@ func TestWithNoSpillWhatAFeederHasBroughtOutlivesTheNextFillsStart(t *testing.T)
 	if f.Obey(model.Orders{Version: 2, Fill: &fill, Late: late}); len(b.givenUp) > 0 {
 		t.Fatalf("%v are given up while no fill is open", b.givenUp)
 	}
+	if f.Unbuilt() != 2 {
+		t.Error("the next fill may start")
+	}
 	f.Obey(model.Orders{Version: 3, Fill: &next, Open: []model.OpenFill{{Fill: next}}, Late: late})
-	openbug.Expect(t, len(b.givenUp) > 0, "with no spill, the next fill's start makes dead time of the events that wait for other feeders")
+	if f.Unbuilt() != 0 || len(b.givenUp) == 0 {
+		t.Errorf("once a fill has started all the same, it gets no room: %v are given up", b.givenUp)
+	}
 }

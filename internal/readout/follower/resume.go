@@ -22,6 +22,6 @@ func (f *Follower) Resume(number ids.Fill) bool {
 		return false
 	}
 	f.Buffers.Reopen(number)
-	f.edit(number, func(fill *Fill) { fill.End = nil })
+	f.edit(number, func(fill *Fill) { fill.End, fill.Lacked = nil, nil })
 	return true
 }

@@ -27,7 +27,7 @@ type Fill struct {
 	model.Fill
 	// End is set once the fill has ended here. No ID from it on is served.
 	End *uint64 `json:"end,omitempty"`
-	// Unfed means that the fill was ended because no feeder had come back after a restart, and that none has ended it since.
+	// Unfed means that the fill is to end, or has ended, because no feeder had come back after a restart, and that none has ended it since.
 	Unfed bool `json:"unfed,omitempty"`
 	// Lacked is as in wire.FillStatus.
 	Lacked ids.Set `json:"lacked,omitempty"`
@@ -38,6 +38,9 @@ type Fill struct {
 	// Missed and Places are what the readout would tell a new dispatcher of the changes that came late.
 	Missed []wire.Missed `json:"missed,omitempty"`
 	Places wire.Places   `json:"places,omitzero"`
+
+	// current means that this process vouches for the buffer of a fill that it gave up on. See noteCurrent.
+	current bool
 }
 
 func (s *State) fill(number ids.Fill) *Fill {
@@ -101,6 +104,7 @@ func (f *Follower) adopt(orders *model.Orders) {
 		f.keepMissed(&orders.Open[i])
 	}
 	f.settleLeftovers()
+	f.noteCurrent()
 }
 
 // noteEnds records where fills have ended here.

@@ -12,7 +12,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // reopened is the last fill that this process has opened again for its feeders, and how far its fragments then went.
@@ -21,43 +20,31 @@ type reopened struct {
 	filled uint64
 }
 
-// MayEndUnfed is asked before the feed ends a fill to which no feeder has come back. It refuses if the ledger has ended
-// the fill already, since waiting then holds up nothing. It also refuses if other feeders have gone further. The
-// boards are not off then, and the events would be incomplete for good.
-func (f *Follower) MayEndUnfed(number ids.Fill) (may, holdsUpStop bool) {
-	fill := f.state.fill(number)
-	switch {
-	case fill == nil:
-	case f.state.Orders.Epoch().Over(number):
-		return !f.awaitsFeeders(fill), false
-	case (f.regard.Awaited || f.fedToStop == wire.FillIDOf(&fill.Fill)) && fill.End == nil:
-		return false, true
-	case fill.End == nil && !fill.Unfed:
-		f.edit(number, func(fill *Fill) { fill.Unfed, fill.Lacked = true, f.Buffers.Lacking(number) })
-	case !fill.Unfed: // its feeders had ended it, and the last events have died with a process since
-		f.edit(number, func(fill *Fill) { fill.Lacked = f.Buffers.Lacking(number) })
-	}
-	return true, false
-}
-
-// takeBackUnfedEnd is called if other readouts' feeders come back before the whole site has ended the fill.
-func (f *Follower) takeBackUnfedEnd(number ids.Fill) {
-	if fill := f.state.fill(number); fill.Unfed && fill.End != nil && !f.state.Orders.Epoch().Over(number) {
-		f.Buffers.Rewind(number, nil)
-		f.edit(number, func(fill *Fill) { fill.Unfed, fill.Lacked, fill.End = false, nil, nil })
-	}
-}
-
 // awaitsFeeders reports whether feeders may still bring events that a leftover fill lacks, or that belong in its tail. They
 // cannot if other readouts' feeders have carried the fill up to its stop, since those have dropped their part.
 func (f *Follower) awaitsFeeders(fill *Fill) bool {
-	orders := &f.state.Orders
-	gaveUp := fill.Unfed || len(fill.Lacked) > 0 && !fill.Refed
-	if !gaveUp || slices.Contains(orders.Lost, fill.Number) || orders.Fill == nil || orders.Fill.Number != fill.Number || !orders.Fill.Start.Equal(fill.Start) {
+	if !fill.gaveUp() || !f.isLatest(fill) {
 		return false
 	}
-	late := orders.LateFill(fill.Number)
+	late := f.state.Orders.LateFill(fill.Number)
 	return late == nil || len(late.Unfed) > 0 || fill.Unfed && (fill.End == nil || !late.AtBoundary || late.Blocks < fill.StopBlock)
+}
+
+// isLatest reports whether the site has neither lost a fill nor started another.
+func (f *Follower) isLatest(fill *Fill) bool {
+	orders := &f.state.Orders
+	return !slices.Contains(orders.Lost, fill.Number) && orders.Fill != nil && orders.Fill.Number == fill.Number && orders.Fill.Start.Equal(fill.Start)
+}
+
+// needsFeedersStill reports whether some of what feeders have brought to a leftover fill has no result yet. That may last for
+// as long as other feeders are away, so a process that restarts meanwhile must wait for its own once more.
+func (f *Follower) needsFeedersStill(fill *Fill) bool {
+	if late := f.state.Orders.LateFill(fill.Number); !fill.Refed || fill.End == nil || !f.isLatest(fill) || late != nil && late.Forced {
+		return false
+	}
+	own, _ := f.Buffers.Progress(fill.Number, 0, 1)
+	first, _ := own.Boundary(0)
+	return !own.Released.Covers(ids.Range{First: first, End: *fill.End})
 }
 
 // holdForFeeders keeps a leftover fill open while it awaits its feeders, and reports whether it does.
@@ -67,11 +54,9 @@ func (f *Follower) holdForFeeders(number ids.Fill) bool {
 		return false
 	}
 	own, open := f.Buffers.Progress(number, 0, 1)
-	// Feeders can bring a new process to the stop before it gets here. They would not end the fill a second time.
-	fedToStop := f.foundReopened == number && own.Ended && fill.StopBlock != 0 && own.BeamNs >= int64(fill.StopBlock)*int64(fill.Block)
 	switch {
 	case !open || late == nil:
-	case f.reopened.fill != number && !fedToStop:
+	case f.reopened.fill != number:
 		f.reopenForFeeders(fill, late)
 	case f.Buffers.Rewinding(number): // a new process that found Refed would trust the old releases
 	case own.Ended: // the feeders have come, and have reached the stop
@@ -99,29 +84,37 @@ func (f *Follower) reopenForFeeders(fill *Fill, late *model.LateFill) {
 
 // withoutUnfed leaves out the IDs that a fill's feeders are asked for again. It is applied to releases that may date from before
 // the fill's end. Readouts and dispatchers would pass those on to each other, and the feeders would then drop the events.
-func (f *Follower) withoutUnfed(number ids.Fill, released ids.Set) ids.Set {
-	if late := f.state.Orders.LateFill(number); late != nil {
+func (s *State) withoutUnfed(number ids.Fill, released ids.Set) ids.Set {
+	if late := s.Orders.LateFill(number); late != nil {
 		return released.Minus(late.Unfed)
 	}
 	return released
 }
 
-// reopenedFill returns the leftover fill that is open again for its feeders, or 0.
-func (s *State) reopenedFill() ids.Fill {
+// Awaited returns the leftover fill that is held only in case its feeders come back, or 0. Control does not wait for it.
+func (s *State) Awaited() ids.Fill {
 	for _, fill := range s.Fills {
-		if fill.Unfed && fill.End == nil && s.Orders.Epoch().Over(fill.Number) {
+		if fill.Unfed && !fill.Refed && fill.End == nil && s.Orders.Epoch().Over(fill.Number) {
 			return fill.Number
 		}
 	}
 	return 0
 }
 
-// Awaited returns the leftover fill that is held only in case its feeders come back, or 0. Control does not wait for it.
-func (s *State) Awaited() ids.Fill {
-	for _, fill := range s.Fills {
-		if fill.Unfed && !fill.Refed && fill.End == nil {
-			return fill.Number
+// outdated reports whether the fill's buffer may have an end and releases that the site has taken back. The readout
+// must then tell nobody of them, and answer no grant.
+func (fill *Fill) outdated() bool { return fill.gaveUp() && !fill.current }
+
+// noteCurrent finds out which buffers are outdated. That is so from a fill's end in the ledger until this process has
+// opened the fill again. A new process must assume that end until it has heard a dispatcher.
+func (f *Follower) noteCurrent() {
+	for _, fill := range f.state.Fills {
+		current := f.informed
+		if f.state.Orders.Epoch().Over(fill.Number) {
+			current = !f.Barred(fill.Number)
+		}
+		if fill.gaveUp() && fill.current != current {
+			f.edit(fill.Number, func(fill *Fill) { fill.current = current })
 		}
 	}
-	return 0
 }

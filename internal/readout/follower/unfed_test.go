@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -83,6 +84,103 @@ func TestAFillCountsAsFedAgainOnlyOnceTheJournalHasForgottenItsDeadTime(t *testi
 		f.Step(orders.Fill.Start)
 		if state, _ := f.State(); (len(state.Fills) == 0 || state.Fills[0].Refed) == b.rewinding {
 			t.Errorf("while the journal has the old releases: %v, the state has %+v", b.rewinding, state.Fills)
+		}
+	}
+}
+
+func TestANewProcessAnswersForAnUnfedEndOnlyOnceItKnowsThatItStands(t *testing.T) {
+	f, b, orders := endedUnfed()
+	saved, _ := f.State()
+	f = New(orders.Fill.Start, Config{Buffer: 2 * time.Second, Buffers: b}, saved)
+	wantGrants := func(when string, want wire.Answer) {
+		t.Helper()
+		if state, _ := f.State(); state.Fence(2, secondHalf[0], true) != want {
+			t.Errorf("%s, a grant gets the answer %v", when, state.Fence(2, secondHalf[0], true))
+		}
+	}
+	answer := func(epoch model.Epoch) wire.FillStatus {
+		call := wire.Call{Claim: wire.Claim{Standing: wire.Stranded}, Informed: true, Epoch: epoch, Fills: []wire.FillCall{{FillID: wire.FillIDOf(orders.Fill), Count: 1}}}
+		defer f.Step(orders.Fill.Start)
+		return f.Answer(orders.Fill.Start, &call).Fills[0]
+	}
+	answer(orders.Epoch())
+	wantGrants("while the dispatcher has newer orders", wire.NotYet)
+	answer(saved.Orders.Epoch())
+	wantGrants("while the site ends the fill", wire.Sent)
+	f.Obey(model.Orders{Version: 2, Fill: orders.Fill}) // control has yet to hear that the readout holds the fill
+	wantGrants("after the fill's end", wire.Deposed)
+	if told := answer(orders.Epoch()); told.Ended || len(told.Released) > 0 || !f.Barred(2) {
+		t.Errorf("it tells the dispatcher %+v, and bars its feeders: %v", told.FillProgress, f.Barred(2))
+	}
+	orders.Version++
+	f.Obey(orders)
+	if wantGrants("once the fill is open again", wire.Sent); f.Barred(2) {
+		t.Error("its feeders are still barred")
+	}
+}
+
+func TestAReadoutThatWasFedAgainGivesUpOnlyOnceThereIsAReason(t *testing.T) {
+	for reason, arise := range map[string]func(*lostHalf, *model.Orders){
+		"a forced stop": func(_ *lostHalf, o *model.Orders) { o.Late[0].Forced = true },
+		"the next fill": func(_ *lostHalf, o *model.Orders) { o.Fill = &model.Fill{Number: 3} },
+		"all results":   func(b *lostHalf, _ *model.Orders) { b.released.AddSet(secondHalf) },
+	} {
+		f, b, orders := endedUnfed()
+		orders.Late[0].Unfed = ids.Of(ids.Range{First: 40, End: 100})
+		f.Obey(orders)
+		b.ended, b.released = true, ids.Of(ids.Range{End: 50}) // the feeders have brought it to the stop again
+		f.Step(orders.Fill.Start)
+		saved, _ := f.State()
+		b.ended = false
+		f = New(orders.Fill.Start, Config{Buffer: 2 * time.Second, Buffers: b}, saved)
+		givesUp := func() bool {
+			f.Step(saved.Orders.Fill.Start)
+			state, _ := f.State()
+			may, _ := f.MayEndUnfed(2)
+			return may || state.Fills[0].Abandoned
+		}
+		if givesUp() {
+			t.Errorf("a new process gives up before %s", reason)
+		}
+		orders.Version++
+		arise(b, &orders)
+		if f.Obey(orders); !givesUp() {
+			t.Errorf("it still waits after %s", reason)
+		}
+	}
+}
+
+func TestAGrantReleasesNothingThatTheFeedersMayBeAskedForAgain(t *testing.T) {
+	f, _, orders := endedUnfed()
+	all := ids.Of(ids.Range{End: 100})
+	if state, _ := f.State(); len(state.FreedByGrant(2, all)) > 0 {
+		t.Errorf("before the fill's end, it frees %v", state.FreedByGrant(2, all))
+	}
+	f.Obey(orders)
+	if state, _ := f.State(); !slices.Equal(state.FreedByGrant(2, all), all.Minus(secondHalf)) {
+		t.Errorf("after the fill's end, it frees %v", state.FreedByGrant(2, all))
+	}
+}
+
+// fullOfBacklog is a buffer whose memory a returning feeder has filled, and whose spill has room.
+type fullOfBacklog struct{ unreleased }
+
+func (fullOfBacklog) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
+	return wire.FillProgress{NextID: 100, Filled: 100, BeamNs: 1e9, Boundaries: []uint64{0}, Load: wire.Load{MemoryFill: 1}}, true
+}
+
+// A pause makes the buffer forget that its feeder is catching up, and the dispatcher would give up on the other feeders.
+func TestAFullMemoryIsNoPressureLongAfterTheStop(t *testing.T) {
+	for after, want := range map[time.Duration]float64{5 * time.Second: 1, 40 * time.Second: 0} {
+		fill := model.Fill{Number: 2, Period: model.Period{Start: time.Now(), Block: time.Second}}
+		fill.External = true
+		orders := model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}}
+		now := fill.Start.Add(after)
+		f := New(now, Config{Buffer: 2 * time.Second, Buffers: fullOfBacklog{}}, State{})
+		f.Obey(orders)
+		call := wire.Call{Epoch: orders.Epoch(), Fills: []wire.FillCall{{FillID: wire.FillIDOf(&fill), StopBlock: 9, Count: 1}}}
+		if got := f.Answer(now, &call).Fills[0].Load.MemoryFill; got != want {
+			t.Errorf("%v into a fill of 9 s, its memory counts as %v full", after, got)
 		}
 	}
 }

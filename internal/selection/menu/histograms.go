@@ -91,6 +91,23 @@ func ParseWatch(text []byte) (*Watch, error) {
 	return w, nil
 }
 
+// CheckLinesOf refuses a watch's text, which may be empty, if a histogram names a line that the menu lacks.
+func (m *Menu) CheckLinesOf(watchText []byte) error {
+	if len(watchText) == 0 {
+		return nil
+	}
+	watch, err := ParseWatch(watchText)
+	if err != nil {
+		return err
+	}
+	for _, s := range watch.Specs {
+		if s.Line != "" && !slices.ContainsFunc(m.Lines, func(l Line) bool { return l.Name == s.Line }) {
+			return fmt.Errorf("the histogram %s needs the trigger line %q, which menu %s lacks", s.Name, s.Line, m.Version)
+		}
+	}
+	return nil
+}
+
 // TextWithHistograms returns a stored menu's text with the histograms of a watch's text, which may be nil, in place of its own.
 func TextWithHistograms(text, watchText []byte) ([]byte, error) {
 	document, err := loadDocument(text, true)

@@ -138,7 +138,7 @@ func (m *Machine) sampleRoom() (all, free float64) {
 	return allByRack.Usable(), freeByRack.Usable()
 }
 
-// PackFromFill is the fill from which builders pack the events that they park, since a backlog is building up.
+// PackFromFill is how full the buffer must be for builders to pack the events that they park. A backlog is then building up.
 const PackFromFill = 0.1
 
 // Fill estimates how full the site's buffer is, from 0 to 1. It is 1 once a parcel has searched in vain for room.

@@ -1,6 +1,7 @@
 package telemetry
 
 import (
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -33,6 +34,18 @@ func throughJSON(t testing.TB, s Snapshot) (read Snapshot) {
 		t.Fatal(err)
 	}
 	return read
+}
+
+// Nodes of different programs exchange these bytes.
+func TestTheBytesOfAPackedSnapshotNeverChange(t *testing.T) {
+	s := Snapshot{
+		Counters: map[string]int64{"c": 300}, Gauges: map[string]float64{"g": 2},
+		Histograms: map[string]Distribution{"h": {Max: 3, First: 4, Counts: []int64{5, 6}}}, Tallies: map[string]Tally{"t": {7, 8}},
+	}
+	const want = "010163" + "ac02" + "010167" + "40" + "010168" + "0304020506" + "010174" + "020708"
+	if got := hex.EncodeToString(s.Pack()); got != want {
+		t.Errorf("the bytes are %s", got)
+	}
 }
 
 func TestAPackedSnapshotArrivesAsItsJSONDoes(t *testing.T) {

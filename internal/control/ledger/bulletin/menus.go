@@ -29,12 +29,15 @@ type Menus struct {
 
 	Rules map[string][]conditions.Rule // of each stored menu that has conditions
 	Sets  map[string]conditions.Set    // by ID (payloadsets.go)
+
+	Histograms map[string]model.FamilyHistograms // by family (histograms.go)
 }
 
 func NewMenus(tx *persist.Txn, answers *Answers, history *History) *Menus {
 	return &Menus{
 		Txn: tx, answers: answers, history: history,
 		texts: map[string]sharedtext.Text{}, Rules: map[string][]conditions.Rule{}, Sets: map[string]conditions.Set{},
+		Histograms: map[string]model.FamilyHistograms{},
 	}
 }
 
@@ -57,12 +60,6 @@ func (me *Menus) PutMenu(who string, menu model.Menu, now time.Time) model.Menu 
 	}
 	me.answers.AwaitAnnouncements(true)
 	return me.WithText(menu.Version)
-}
-
-// NoteHistogramEdit enters a change of a stored menu's histograms in the history. They are kept outside the ledger.
-func (me *Menus) NoteHistogramEdit(who, version string, now time.Time) {
-	me.Now = now
-	me.history.Record(who, "histograms edit", me.Get(version).Name+" "+version)
 }
 
 // CompleteMenu replaces a stored menu's text by one that differs only in having more fingerprints.

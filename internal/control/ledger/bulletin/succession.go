@@ -18,6 +18,8 @@ const (
 	// A host counts as lost when it has been silent for hostLostAfter, and the other farm nodes have sent hostLostRounds
 	// heartbeats each meanwhile. The second condition keeps a leader that was itself held up from blaming the host.
 	hostLostAfter, hostLostRounds = 5 * time.Second, 3
+	// fedNewsLasts is half of the time in which a readout can restart and give up on its feeders.
+	fedNewsLasts = 15 * time.Second
 )
 
 // heartbeats is what the orders take from the nodes' heartbeats. It is not stored.
@@ -34,7 +36,19 @@ type heartbeats struct {
 	// FillsEnded has, by readout, the last of the fills whose end it knows of.
 	FillsEnded map[int]ids.Fill
 	awaited    map[int]ids.Fill // as in each readout's last heartbeat
-	Fed        map[int]ids.Fill // likewise; see Heartbeat.FedFill
+	fed        map[int]fedBeat  // likewise
+}
+
+// fedBeat is a readout's Heartbeat.FedFill, and when it came.
+type fedBeat struct {
+	fill ids.Fill
+	at   time.Time
+}
+
+// Fed reports whether a readout is known not to have given up on a fill's feeders.
+func (od *Orders) Fed(readout int, fill ids.Fill) bool {
+	last := od.Beats.fed[readout]
+	return last.fill == fill && od.Now.Sub(last.at) < fedNewsLasts
 }
 
 // farmBeat is when a heartbeat came, and how many had come from the whole farm by then.
@@ -56,9 +70,9 @@ func (od *Orders) Heard(beat *nodeapi.Heartbeat, now time.Time) {
 			od.Beats.FillsEnded = map[int]ids.Fill{}
 		}
 		if od.Beats.awaited == nil {
-			od.Beats.awaited, od.Beats.Fed = map[int]ids.Fill{}, map[int]ids.Fill{}
+			od.Beats.awaited, od.Beats.fed = map[int]ids.Fill{}, map[int]fedBeat{}
 		}
-		od.Beats.Fed[beat.Node.Index] = beat.FedFill
+		od.Beats.fed[beat.Node.Index] = fedBeat{beat.FedFill, now}
 		od.Beats.FillsEnded[beat.Node.Index], od.Beats.awaited[beat.Node.Index] = beat.FillsEnded, beat.Awaited
 		od.supersede(beat.HeldVersion)
 	}

@@ -29,19 +29,34 @@ func named(archives []segment.ID, names ids.Range) []segment.ID {
 }
 
 // MayBeFiled reports whether an archive with no record may belong to a volume, and queues such volumes
-// to be unfiled. Where the manifest is in memory it is checked, so a stray archive cannot unfile a volume again and again.
+// to be unfiled.
 func (vs *Volumes) MayBeFiled(id segment.ID) (may bool) {
 	if id.Kind != segment.Archive || vs.segments.ByID[id] != nil {
 		return false
 	}
-	isIt := func(b timeline.FiledBlock) bool { return b.Archive != nil && *b.Archive == id }
 	for v := range vs.fills.Volumes() {
-		if v.Names.Has(id.Name) && (v.IsDue || v.Content == nil || slices.ContainsFunc(v.Content.Blocks, isIt)) {
+		if v.Names.Has(id.Name) && (mayList(v, id) || v.IsDue) {
 			vs.Queue(v)
 			may = true
 		}
 	}
 	return may
+}
+
+// mayList reports whether a volume's manifest may list an archive. The names that it sees there are remembered, because
+// more volumes can span a stray archive's name than have their manifests in memory. They would be unfiled in turn for ever.
+func mayList(v *timeline.Volume, id segment.ID) bool {
+	if v.Content == nil {
+		return v.Listed == nil || v.Listed.Has(id.Name)
+	}
+	if v.Listed == nil {
+		for _, b := range v.Content.Blocks {
+			if b.Archive != nil {
+				v.Listed.Add(ids.One(b.Archive.Name))
+			}
+		}
+	}
+	return slices.ContainsFunc(v.Content.Blocks, func(b timeline.FiledBlock) bool { return b.Archive != nil && *b.Archive == id })
 }
 
 // ReviewHolding queues a volume to be unfiled if a store can no longer keep the volume's archives, or may have returned

@@ -4,7 +4,7 @@ package custody
 // some readouts had spilled. The feeders may still return, and are then asked for those events again. A verdict that
 // lacks boards could not yield to the whole result, so it is held back in two steps:
 //
-//  1. While no readout has a feeder, such a verdict stays an offer, since only the fill's end shows which IDs are asked for.
+//  1. While no readout is known to have a feeder, such a verdict stays an offer, since only the fill's end shows which IDs are asked for.
 //     So does dead time, whose block would otherwise close as one that awaits no results.
 //  2. From then on, those on the IDs that are asked for are deferred (deferred.go), so the run ends and its blocks close.
 //
@@ -25,7 +25,7 @@ func (cl *Claims) mayEndUnfed() []*timeline.Fill {
 		return nil
 	}
 	return slices.DeleteFunc(cl.fills.Open(), func(f *timeline.Fill) bool {
-		fed := func(readout int) bool { return cl.orders.Beats.Fed[readout] == f.Number }
+		fed := func(readout int) bool { return cl.orders.Fed(readout, f.Number) }
 		return !f.External || f.Forced || slices.ContainsFunc(cl.members.Suppliers(cl.Head.Masked), fed)
 	})
 }

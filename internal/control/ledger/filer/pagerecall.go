@@ -31,8 +31,8 @@ func (pa *Paging) followRecall(p *timeline.Page, gone bool) {
 	}
 }
 
-// awaitsRecall reports whether a page's blocks are to stay open for the answers of its live holders. A store that runs
-// an older program never answers. A late answer opens the blocks again.
+// awaitsRecall reports whether a page's blocks are to stay open for the answers of its live holders. The wait is
+// limited, and a late answer opens the blocks again.
 func (pa *Paging) awaitsRecall(p *timeline.Page) bool {
 	r := p.Recall
 	return r != nil && len(r.Found) < p.Segments && pa.Now.Sub(r.Began) < tracker.SilentAfter &&

@@ -7,6 +7,7 @@ package persist
 //	recent/N              the keys of a commit that some mirror may lack; these records are not mirrored
 //	node/NAME             a node that joined, or whose standing or scrub changed
 //	menu/N, change/N      menus and history, in order
+//	histograms/FAMILY     the histograms that a menu and its versions with lines off were last given
 //	release/N             a release of physics code, and the name that it was given
 //	commands              the tokens of the latest commands, and their replies
 //	run/FILL              a fill, and with it its first run

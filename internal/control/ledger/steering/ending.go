@@ -105,7 +105,7 @@ func (en *Endings) endFill(f *timeline.Fill, last *model.BlockCut, report nodeap
 	f.EndsAtBoundary = report.Total > 0 && time.Duration(report.Front.BeamNs) == time.Duration(report.Total)*f.Block
 	f.EndNs = report.Front.BeamNs
 	if en.SiteVersion() >= siteversion.Third && !f.Forced { // a forced stop waits for no feeder
-		f.Unfed, f.FeedersAwaited = report.Unfed, report.Unfed
+		f.Unfed, f.FeedersAwaited = report.Unfed, f.OutsideClosedBlocks(report.Unfed) // those had their dead time while feeders were there
 	}
 	if short := time.Duration(f.StopNs - report.Front.BeamNs); short > shortEnd && f.External {
 		f.CutShortNs = int64(short)

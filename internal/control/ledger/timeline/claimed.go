@@ -3,6 +3,7 @@ package timeline
 // This file has what a fill knows of its claims, and of the doubts that hold them up.
 
 import (
+	"math"
 	"slices"
 
 	"valmont.example/kestrel/internal/control/ledger/persist"
@@ -76,6 +77,17 @@ func (f *Fill) Unjudged(number uint64, set ids.Set) ids.Set {
 // Judging reports whether stage two has yet to commit some segment of the block.
 func (w *Work) Judging() bool {
 	return w != nil && slices.ContainsFunc(w.Segments, (*tracker.Segment).AwaitsJudging)
+}
+
+// OutsideClosedBlocks is those of some IDs that no closed block has.
+func (f *Fill) OutsideClosedBlocks(set ids.Set) ids.Set {
+	open := ids.Of(ids.Range{First: f.Span().End, End: math.MaxUint64})
+	for number := f.FirstOpen; number < f.Count(); number++ {
+		if f.Takes(number) {
+			open.Add(f.BlockAt(number).Range())
+		}
+	}
+	return set.Intersect(open)
 }
 
 // AwaitsFeedersFor reports whether feeders may still bring some of these events.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger/tracker"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
 )
 
@@ -12,6 +13,8 @@ type Volume struct {
 	VolumeRecord
 	Fill    *Fill
 	Content *Manifest // if it is in memory
+	// Listed has the names of the archives in the manifest. It is nil until an archive with no record has been looked up there.
+	Listed ids.Set
 	// Doubts has an entry for each store whose inventory disagrees with the volume's record of what that store holds
 	// (Holdings). The entry lists the archives that the store really has in the volume's range of names (Names).
 	Doubts   map[*tracker.Store][]segment.ID

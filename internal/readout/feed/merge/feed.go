@@ -37,6 +37,8 @@ type Readout interface {
 	// MayEndUnfed is asked before a fill ends because no feeder has come back after a restart. holdsUpStop means
 	// that it may not, and that the rest of the site waits for this readout.
 	MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool)
+	// Barred reports whether a fill's feeders must wait for their welcome, because the readout has given up on them.
+	Barred(fill ids.Fill) bool
 	// Resumable reports whether the site has gone on past the end that this readout's feeders gave a fill. Resume then
 	// opens the fill's buffer again, unless that is no longer so.
 	Resumable(fill ids.Fill) bool

@@ -131,7 +131,7 @@ func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards in
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.followResumable()
-	if f.followReopening(); f.closed {
+	if f.followReadout(); f.closed {
 		return 0, 0
 	}
 	f.now += elapsed
@@ -181,7 +181,13 @@ func (f *Fill) status() board.Status {
 func (f *Fill) Confirmed() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.confirmed || !f.closed && f.heedStop()
+	if f.followReadout(); f.stop.awaitsReopening || !f.confirmed && (f.closed || !f.heedStop()) {
+		return false
+	}
+	if len(f.merger.lanes) == 0 { // the readout must not give up on a feeder that is about to join
+		f.stop.invited = f.now
+	}
+	return true
 }
 
 // Closed reports whether the fill takes no more packets or marks.

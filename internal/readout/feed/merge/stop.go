@@ -24,12 +24,13 @@ type stop struct {
 	asked, forced, abandoned bool
 	// awaitsStragglers means that the fill is open only for feeders that may never come. See endWithoutFeeders.
 	awaitsStragglers bool
-	// awaitsReopening means that it has ended without them, and that its buffer has yet to be opened again.
+	// awaitsReopening means that it has ended without them, or is about to, and that its buffer has yet to be opened again.
 	awaitsReopening bool
 
 	dueFor    time.Duration // for how long the fill has been due to end
 	forcedFor time.Duration // for how long it has been able to take marks under a forced stop
 	lastFed   time.Duration // when a feeder was last connected
+	invited   time.Duration // when its first feeder was welcomed, or feeders ceased to be barred
 	awaited   time.Duration // when other readouts' events last waited for this one's first feeder
 }
 
@@ -102,15 +103,19 @@ func (f *Fill) givesUpOnFeeders() bool {
 	_, hadEnded := f.Buffer.Resumed()
 	neverFed := len(f.merger.lanes) == 0
 	switch {
+	case f.stop.awaitsReopening:
+		return true
 	case f.stop.forced, f.stop.abandoned, neverFed && !f.merger.restarted && f.now-f.stop.awaited >= AbsentPatience:
 		return still >= SilentPatience || min(still, f.now-f.stop.lastFed) >= AbsentPatience
 	case neverFed && f.merger.restarted, hadEnded: // the feeders may have lost power with the last process, or have been told of its end
-		return still >= SilentPatience
+		return min(still, f.now-f.stop.invited) >= SilentPatience
 	}
 	return false
 }
 
-func (f *Fill) unfedSinceRestart() bool { return f.merger.restarted && len(f.merger.lanes) == 0 }
+func (f *Fill) unfedSinceRestart() bool {
+	return f.stop.awaitsReopening || f.merger.restarted && len(f.merger.lanes) == 0
+}
 
 // fed returns the fill's number, or 0 if no feeder has come back to it since a restart.
 func (f *Fill) fed() ids.Fill {
@@ -139,15 +144,28 @@ func (f *Fill) endWithoutFeeders() {
 	f.advance(true)
 }
 
-// followReopening has a closed fill take packets and marks again, if the readout has opened its buffer again.
-func (f *Fill) followReopening() {
-	if !f.closed || f.retired || len(f.merger.lanes) > 0 && !f.stop.awaitsReopening {
+// followReadout keeps feeders out for as long as the readout bars them. Afterwards the fill goes on from the buffer's
+// head, which the readout may have opened again and moved back.
+func (f *Fill) followReadout() {
+	if f.retired || len(f.merger.lanes) > 0 && !f.stop.awaitsReopening && f.confirmed {
 		return
 	}
-	if head := f.Buffer.Newest(); !head.Ended {
-		f.closed, f.merger.head, f.stop.awaitsStragglers, f.stop.awaitsReopening = false, head, true, false
-		f.disconnect("the run is open again for the events that its feeders still hold") // any that joined just as it ended
-		f.merger.lanes = nil
+	if f.Order.External && f.readout().Barred(f.Order.Number) {
+		f.confirmed, f.stop.awaitsReopening = false, true
+		f.disconnect("the readout has given up on its feeders, and will ask for their events again") // any that joined just then
+		return
+	}
+	switch head := f.Buffer.Newest(); {
+	case head.Ended && f.resumable:
+		f.confirmed, f.stop.awaitsReopening = true, false
+	case head.Ended:
+	case f.closed || f.stop.awaitsReopening:
+		f.stop.awaitsStragglers, f.stop.awaitsReopening, f.stop.invited = f.closed || f.stop.awaitsStragglers, false, f.now
+		f.disconnect("the run is open again for the events that its feeders still hold")
+		f.close()
+		f.closed, f.merger.head, f.merger.lanes = false, head, nil
+	case len(f.merger.lanes) == 0:
+		f.merger.head = head
 	}
 }
 
@@ -155,6 +173,7 @@ func (f *Fill) followReopening() {
 func (f *Fill) AwaitsReopening() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.followReadout()
 	return f.stop.awaitsReopening
 }
 
