@@ -13,6 +13,8 @@ const (
 	Second Version = 2
 	// Third lets work in flight outlive its dispatcher, and adds records that keep readers and recoveries truthful.
 	Third Version = 3
+	// Fourth adds the records and messages with which blocks, files and a fill's end are judged only on evidence.
+	Fourth Version = 4
 )
 
 // Steps lists the site versions, oldest first.
@@ -64,14 +66,14 @@ var Steps = []Step{
 	{
 		Version: Third,
 		Summary: "A change of dispatcher keeps the work in flight, and more guards take effect. The changelog lists them.",
-		Commit:  "277c01d93bd57d8d1c08ab48d3084d0fa7e5314e",
+		Commit:  "522830765448495b0be72d6ded3e9fc1530db290",
 		Changes: map[string]string{
 			// Each package that has changed has one entry, in alphabetical order.
-			"control/ledger": "A fill names the parts of its detector. A record has the histograms of a family of menus. A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders, and those that still wait for them. " +
+			"control/ledger": "A fill names the parts of its detector. A run has flags of bad boards, and a fill says how far its boards are checked. An ended fill lists the IDs that were built without its feeders, and those that still wait for them. " +
 				"An entry of the history that the ledger goes by has its subject in fields. A page has a roll, which is not mirrored.",
 			"control/pagefile":          "A page's summary says when its roll was stored.",
 			"monitor":                   "A run's figures say whether the crew has acknowledged a line's silence.",
-			"monitor/changes":           "The logbook has the usual counts of the histograms that have alarms, what differs from them, and the boards that are meant to differ from their kind.",
+			"monitor/changes":           "The logbook has the usual counts of the histograms that have alarms, and what differs from them.",
 			"monitor/linerates":         "A line that has no usual rate has a record of when it was hot.",
 			"format/histogram":          "Live histograms have specs and encoded counts.",
 			"monitor/histograms":        "Control keeps the histograms of menus and of runs beside the ledger.",
@@ -93,11 +95,10 @@ var Steps = []Step{
 				"Farm nodes ask for histograms, and report their counts. A store's heartbeat says if it serves users. A heartbeat may give the beam time, and have its metrics in binary.",
 			"proto/rpc": "A heartbeat that gets no orders has a reply without a body, if its sender speaks this version.",
 			"proto/userapi": "A move may list the menus on which it has been tried. " +
-				"A recovery says what it has done, and an operator can end its hold. An operator can flag boards as bad. Users can ask for histograms, and a start, switch or move may bring some. An acknowledgement may call a change usual.",
+				"A recovery says what it has done, and an operator can end its hold. An operator can flag boards as bad. Users can ask for histograms.",
 			"proto/wire": "A readout's status may end with the IDs that it lacked when it gave up on its feeders. " +
 				"A call may end with the changes that are held back, and a status with the places of late changes. " +
-				"After those, both may say how far readouts are with giving up on their feeders. " +
-				"A setup may ask for a handover, which is a new frame. Builders open connections on which they stand by for the first nodes in line.",
+				"A setup may ask for a handover, which is a new frame. Builders open connections on which they stand by for the hosts.",
 			"readout/buffer":   "The journal says which changes of mask and menu were known when events were released.",
 			"readout/follower": "A readout saves the IDs that it lacked when it gave up on its feeders, and what it knows of where late changes of menu or mask began.",
 			"selection/menu":   "A stream may have `keep` and `whole_one_in`, and a stored menu then lists the columns of the kept tables. A menu may have `histograms`.",
@@ -105,6 +106,26 @@ var Steps = []Step{
 			"site/profile":     "A board's fault may have a factor.",
 			"site/scenario":    "A detector may name its parts. The menu may keep summaries, and have histograms. A step may scale a board.",
 			"site/sitefile":    "A site may name the parts of its detector.",
+		},
+	},
+	{
+		Version: Fourth,
+		Summary: "More guards against lost events and wrong answers take effect. The changelog lists them.",
+		Changes: map[string]string{
+			// Each package that has changed has one entry, in alphabetical order.
+			"control/ledger": "A record has the histograms of a family of menus.",
+
+			"monitor/changes": "The logbook has the boards that are meant to differ from their kind.",
+
+			"monitor/histograms": "The histograms of a family of menus are in the ledger.",
+
+			"proto/model": "A menu has the histograms of its file.",
+
+			"proto/rpc": "A client no longer asks a member that has refused it whether it leads.",
+
+			"proto/userapi": "A start, switch or move may bring histograms. An acknowledgement may call a change usual.",
+
+			"proto/wire": "A call and a status may end by saying how far readouts are with giving up on their feeders.",
 		},
 	},
 	// The next site version goes here.
