@@ -111,7 +111,9 @@ func runNode(ctx context.Context, s *site.Site, n site.Node, run func(context.Co
 		return err
 	}
 	slog.SetDefault(env.Log)
-	if err := env.CheckVersion(ctx); err != nil {
+	if err := env.CheckVersion(ctx); ctx.Err() != nil {
+		return env.Close()
+	} else if err != nil {
 		return errors.Join(err, env.Close())
 	}
 	running, stop := context.WithCancelCause(ctx)

@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/monitor/histograms"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -37,18 +38,56 @@ func checkWatch(text []byte) error {
 	return err
 }
 
-func (l *leader) needsHistograms() (refusal error) {
-	l.apply(func(lg *ledger.Ledger, _ time.Time) { refusal = lg.Needs(siteversion.Third, "a histogram") })
-	return refusal
+// histogramsOfFile follows the storing of a file, and returns the histograms for the reply.
+//
+// From site version 4 on, Kestrel's own commands pass those on to their start, switch or move, so that a refusal changes
+// nothing. A script, or a program on a site at version 3, may not know of that. Its file's histograms count at once.
+func (l *leader) histogramsOfFile(c caller, given *menu.Menu) (*model.FileHistograms, error) {
+	watch, err := given.WatchText()
+	file := &model.FileHistograms{Watch: watch}
+	switch version := l.siteVersion(); {
+	case err != nil || version < siteversion.Third:
+		return nil, err
+	case version == siteversion.Third:
+		return nil, l.declareOutsideLedger(c, given.Version, watch)
+	case c.speaksSiteVersion:
+		return file, nil
+	}
+	edit, err := l.prepareEdit(c, given.Version, file)
+	if err != nil {
+		return nil, err
+	}
+	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (*model.FileHistograms, error) { return file, edit(lg, now) })
 }
 
-// histogramsOfFile returns nil until the site's version allows any.
-func (l *leader) histogramsOfFile(given *menu.Menu) (file *model.FileHistograms, err error) {
-	if l.needsHistograms() == nil {
-		file = new(model.FileHistograms)
-		file.Watch, err = given.WatchText()
+// declareOutsideLedger gives a stored menu histograms in the form of site version 3.
+func (l *leader) declareOutsideLedger(c caller, version string, watch []byte) error {
+	stored, err := l.parseStored(version)
+	if err != nil {
+		return err
 	}
-	return file, err
+	saved, changed, err := l.histograms.DeclareOutsideLedger(stored, watch, time.Now())
+	if err != nil || len(saved) == 0 {
+		return err
+	}
+	if changed {
+		c.changed.Store(true)
+		if _, err := durably(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
+			lg.NoteHistogramEdit(c.who, version, now)
+			return rpc.None{}, nil
+		}); err != nil {
+			return err
+		}
+	}
+	l.commitWanted.Ask()
+	return l.awaitHistograms(c, saved)
+}
+
+func (l *leader) awaitHistograms(c caller, saved histograms.Saved) error {
+	if !saved.Await(c.ctx.Done(), l.ended) {
+		return cmp.Or[error](c.ctx.Err(), rpc.ErrNotLeader)
+	}
+	return nil
 }
 
 // prepareEdit checks the histograms that a command brings for a stored menu, if it brings any. The command calls edit once
@@ -61,13 +100,17 @@ func (l *leader) prepareEdit(c caller, version string, file *model.FileHistogram
 	} else if err := checkWatch(file.Watch); err != nil {
 		return nil, rpc.ErrInvalid.With("%v", err)
 	}
+	var gated error
+	l.apply(func(lg *ledger.Ledger, _ time.Time) {
+		gated = lg.Needs(siteversion.Fourth, `a command with "histograms"`)
+	})
 	stored, err := l.parseNamed(c, version)
-	if err = cmp.Or(err, l.needsHistograms()); err != nil {
+	if err = cmp.Or(err, gated); err != nil {
 		return nil, err
 	} else if err := stored.CheckLinesOf(file.Watch); err != nil {
 		return nil, rpc.ErrInvalid.With("%v", err)
 	}
-	own, err := stored.WatchText()
+	own, err := l.histograms.WatchOutsideLedger(stored)
 	change := ledger.HistogramEdit{Version: stored.Version, Family: stored.Family(), Watch: file.Watch, Own: own}
 	return func(lg *ledger.Ledger, now time.Time) error {
 		l.histograms.ForgetDeclared()
@@ -111,10 +154,7 @@ func (l *leader) reportHistograms(c caller, report nodeapi.HistogramReport) (rpc
 	if err != nil {
 		return rpc.None{}, err
 	}
-	if !saved.Await(c.ctx.Done(), l.ended) {
-		return rpc.None{}, cmp.Or[error](c.ctx.Err(), rpc.ErrNotLeader)
-	}
-	return rpc.None{}, nil
+	return rpc.None{}, l.awaitHistograms(c, saved)
 }
 
 func (l *leader) runHistograms(c caller, query userapi.HistogramQuery) (model.RunHistograms, error) {

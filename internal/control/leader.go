@@ -63,7 +63,12 @@ type leader struct {
 func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	began := time.Now()
 	get := func(key string) ([]byte, error) { return store.Get(ctx, key) }
-	stored, err := rewrite(ctx, store, func(stored map[string][]byte) ([]ledger.Batch, error) { return ledger.Upgrade(stored, get) })
+	stored, err := rewrite(ctx, store, func(stored map[string][]byte) ([]ledger.Batch, error) {
+		if err := s.earlier.checkStopped(ctx, ledger.StoredSiteVersion(stored)); err != nil {
+			return nil, err
+		}
+		return ledger.Upgrade(stored, get)
+	})
 	if err != nil {
 		return err
 	}
@@ -75,10 +80,6 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	if err != nil {
 		return err
 	}
-	watcher, err := monitor.Open(monitor.Config{Site: s.site, Leader: s.node.Name(), Log: s.log}, get, time.Now())
-	if err != nil {
-		return err
-	}
 	leading := ctx
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -87,7 +88,11 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 		commitWanted: pace.NewWakeUp(), tasksWaiting: pace.NewWakeUp(),
 		term: term.Term{Ledger: lg}, logged: lg.HistoryLen(), readBack: s.readBack,
 	}
-	l.monitor, l.roster = watcher, newRoster(len(s.site.Nodes), time.Now())
+	l.monitor, err = monitor.Open(monitor.Config{Site: s.site, Leader: s.node.Name(), Log: s.log, SiteVersion: l.siteVersion}, get, time.Now())
+	if err != nil {
+		return err
+	}
+	l.roster = newRoster(len(s.site.Nodes), time.Now())
 	l.histograms = histograms.NewBook(histograms.Config{Get: get, Menu: l.parseStored, Family: l.familyHistograms, Boards: s.site.Boards(), Log: s.log})
 	lg.HearRevocations(s.revoked, time.Now())
 	defer l.apply(func(lg *ledger.Ledger, _ time.Time) { s.revoked, _ = lg.Revocations() })

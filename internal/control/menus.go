@@ -34,7 +34,7 @@ func (l *leader) putMenu(c caller, file userapi.MenuFile) (model.Menu, error) {
 	if err != nil {
 		return model.Menu{}, err
 	}
-	stored.Histograms, err = l.histogramsOfFile(given)
+	stored.Histograms, err = l.histogramsOfFile(c, given)
 	return stored, err
 }
 

@@ -48,6 +48,7 @@ type server struct {
 
 	readBack  ReadBack
 	callers   callers
+	earlier   earlierNodes
 	handovers handovers
 	witnesses witnesses
 	// calls lists all that routes serves. docs/openapi.json is made from it.
@@ -175,6 +176,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		if l == nil {
 			if strings.HasPrefix(call.Path, nodeapi.CallHeartbeat.Path) {
 				s.callers.note(body)
+				s.earlier.note(r)
 			} else if strings.HasPrefix(call.Path, nodeapi.CallStoreSync.Path) {
 				s.witnesses.note(body, time.Now())
 			}

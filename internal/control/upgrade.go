@@ -27,6 +27,14 @@ func (l *leader) copyVersion() {
 	}
 }
 
+// siteVersion is the version in that copy.
+func (l *leader) siteVersion() siteversion.Version {
+	if site := l.version.Load(); site != nil {
+		return site.version
+	}
+	return 0
+}
+
 // checkProgram tells a caller the site's version, and refuses the call if the caller's program does not speak that version.
 //
 // Any program may read, so that `upgrade check` works, and physicists need not upgrade on the day that the site does.

@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/monitor/changes"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 const boardChanged, histogramChanged = "board_changed", "histogram_changed"
@@ -37,7 +38,7 @@ func (m *Monitor) CheckContents(counts func(run ids.Run, menu string) ([]model.H
 	if record == nil { // so the findings are the same
 		return
 	}
-	m.logbook.Keep(changesRecord, record)
+	m.keepChanges(record)
 	for _, f := range m.changes.Findings() {
 		if _, known := slices.BinarySearchFunc(before, f, changes.Compare); !known && f.Board >= 0 {
 			m.logbook.Unacknowledge(boardChanged)
@@ -47,6 +48,14 @@ func (m *Monitor) CheckContents(counts func(run ids.Run, menu string) ([]model.H
 	}
 }
 
+// keepChanges stores a record in the form that the site's version allows.
+func (m *Monitor) keepChanges(record *changes.Record) {
+	if m.config.SiteVersion != nil && m.config.SiteVersion() < siteversion.Fourth {
+		record = record.ForThirdVersion()
+	}
+	m.logbook.Keep(changesRecord, record)
+}
+
 // CanBecomeUsual reports whether an alarm tells of a change that the crew may call meant.
 func CanBecomeUsual(alarm string) bool { return alarm == boardChanged || alarm == histogramChanged }
 
@@ -54,7 +63,7 @@ func CanBecomeUsual(alarm string) bool { return alarm == boardChanged || alarm =
 func (m *Monitor) callMeant(alarm string) bool {
 	record := m.changes.CallMeant(alarm == boardChanged)
 	if record != nil {
-		m.logbook.Keep(changesRecord, record)
+		m.keepChanges(record)
 	}
 	return record != nil
 }

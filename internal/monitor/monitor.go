@@ -28,6 +28,7 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // unmaskLag is how long it takes for unmasked boards to show in the lines' rates.
@@ -38,6 +39,8 @@ type Config struct {
 	Site   *site.Site
 	Leader string // the control node that hosts it
 	Log    *slog.Logger
+	// SiteVersion must not wait. If it is nil, the site has the newest version.
+	SiteVersion func() siteversion.Version
 }
 
 // Monitor watches the site for one term of control's leader. It is safe for concurrent use.

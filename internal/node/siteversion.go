@@ -2,14 +2,18 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/siteversion"
+	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/program"
 )
 
@@ -55,25 +59,41 @@ func (e Env) keepOwnNote(written *siteversion.Notice) {
 	e.notes.usable.Store(int64(written.Version))
 }
 
-// CheckVersion must be called before a role opens its files. It fails if the node's folder is of a site version that this
-// program does not speak. It then sends one heartbeat, so that control names the node. The answer may also show that the
-// note is merely out of date, because the node was away for a whole upgrade.
+// CheckVersion must be called before a role opens its files. It fails if the node's folder is of a later site version than
+// this program speaks. It then sends one heartbeat, so that control names the node.
+//
+// If the folder is of an earlier version than the program speaks, the node waits for control's leader. One of an earlier program
+// refuses it, and the files stay as they are. One that accepts it has raised the site's version, while this node was away or
+// the whole site was stopped. Only a control node goes on without an answer, since it may have to be that leader.
 func (e Env) CheckVersion(ctx context.Context) error {
-	const patience = 3 * time.Second
 	spoken, found := siteversion.Spoken(), e.notes.found
 	mismatch := spoken.Check(found.Version)
 	if mismatch == nil {
 		return nil
 	}
+	for try := 0; ; try++ {
+		err := e.introduce(ctx)
+		told := e.Control.Notice().Version
+		switch {
+		case !spoken.HasOutgrown(found.Version) || spoken.Check(told) != nil || errors.Is(err, rpc.ErrSiteVersion):
+			return fmt.Errorf("%s cannot start: %w (the version is noted in %s)", e.Node.Name(), mismatch, filepath.Join(e.Dir, found.FileName()))
+		case told != 0 || err == nil || errors.Is(err, rpc.ErrConflict) || e.Node.Role == site.Control:
+			return nil
+		case try == 0:
+			e.Log.Info("waiting for control, because this node's files are of an earlier site version", "version", found.Version, "err", err)
+		}
+		if pace.Sleep(ctx, HeartbeatPeriod(e.Node.Role, len(e.Site.Nodes))); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+func (e Env) introduce(ctx context.Context) error {
+	const patience = 3 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_, listed := e.Site.At(e.Node)
-	beat := nodeapi.Heartbeat{Node: e.Node, Boot: e.Boot, Program: program.ID(), Spare: !listed}
-	e.Control.Introduce(ctx, beat)
-	if found.Version < spoken.Oldest && spoken.Has(e.Control.Notice().Version) {
-		return nil
-	}
-	return fmt.Errorf("%s cannot start: %w (the version is noted in %s)", e.Node.Name(), mismatch, filepath.Join(e.Dir, found.FileName()))
+	return e.Control.Introduce(ctx, nodeapi.Heartbeat{Node: e.Node, Boot: e.Boot, Program: program.ID(), Spare: !listed})
 }
 
 // followNotice is called after each heartbeat. It fails if control has told of a site version that this program does not
@@ -95,5 +115,9 @@ func (e Env) AdmitPeer(hello wire.Hello) error {
 	if !hello.Speaks.Meets(siteversion.Spoken()) {
 		return fmt.Errorf("%s speaks %v, and this node %v", hello.From, hello.Speaks, siteversion.Spoken())
 	}
-	return hello.Speaks.Check(e.knownVersion().Version)
+	known := e.knownVersion().Version
+	if siteversion.Spoken().HasOutgrown(known) { // control has raised it, or this node would not run
+		known = siteversion.Spoken().Oldest
+	}
+	return hello.Speaks.Check(known)
 }

@@ -5,6 +5,9 @@
 // program writes only what the earlier program understands, so the two can work together and replace each other. An operator
 // raises the site version with `kestrel upgrade finish`, once every node speaks the next one. It never falls.
 //
+// A site at a still earlier version has no rolling upgrade to this program. But once all its nodes have stopped, the program
+// opens it, and control raises it to the earlier of the two versions that the program speaks.
+//
 // The file versions.go lists every site version and what it changed. docs/changing-formats.md says how to add to it.
 package siteversion
 
@@ -28,6 +31,9 @@ func Spoken() Range {
 
 // Has reports whether a program with this range can run on a site that is at version v.
 func (r Range) Has(v Version) bool { return v != 0 && r.Oldest <= v && v <= r.Newest }
+
+// HasOutgrown reports whether a site at version v is too old for a program with this range, until control raises it.
+func (r Range) HasOutgrown(v Version) bool { return v != 0 && v < r.Oldest }
 
 // Meets reports whether the two ranges have a version in common.
 func (r Range) Meets(other Range) bool { return r.Has(other.Newest) || other.Has(r.Newest) }
@@ -65,7 +71,7 @@ func (e MismatchError) Error() string {
 	case e.Site > e.Speaks.Newest:
 		return fmt.Sprintf("the site is at version %d, and the program speaks %v; install the newer program, since a finished upgrade cannot be undone", e.Site, e.Speaks)
 	}
-	return fmt.Sprintf("the site is at version %d, and the program speaks %v; first upgrade the site with a program that speaks version %[1]d, and give `kestrel upgrade finish`", e.Site, e.Speaks)
+	return fmt.Sprintf("the site is at version %d, and the program speaks %v; stop every node before you start any with this program, or first upgrade the site with a program that speaks version %[1]d, and give `kestrel upgrade finish`", e.Site, e.Speaks)
 }
 
 // Notice is control's word that a site has reached a version. Control gives it only once that is mirrored on the stores.

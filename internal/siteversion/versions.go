@@ -115,9 +115,7 @@ var Steps = []Step{
 			// Each package that has changed has one entry, in alphabetical order.
 			"control/ledger": "A record has the histograms of a family of menus.",
 
-			"monitor/changes": "The logbook has the boards that are meant to differ from their kind.",
-
-			"monitor/histograms": "The histograms of a family of menus are in the ledger.",
+			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind.",
 
 			"proto/model": "A menu has the histograms of its file.",
 
@@ -125,7 +123,7 @@ var Steps = []Step{
 
 			"proto/userapi": "A start, switch or move may bring histograms. An acknowledgement may call a change usual.",
 
-			"proto/wire": "A call and a status may end by saying how far readouts are with giving up on their feeders.",
+			"proto/wire": "A call and a status may end by saying how far readouts are with giving up on their feeders. Builders stand by for readouts too.",
 		},
 	},
 	// The next site version goes here.

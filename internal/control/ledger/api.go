@@ -84,6 +84,10 @@ func (l *Ledger) EditHistograms(who string, edit HistogramEdit, now time.Time) e
 	return l.menus.EditHistograms(who, edit, now)
 }
 
+func (l *Ledger) NoteHistogramEdit(who, version string, now time.Time) {
+	l.menus.NoteHistogramEdit(who, version, now)
+}
+
 func (l *Ledger) FamilyHistograms(family string) (model.FamilyHistograms, bool) {
 	record, edited := l.menus.Histograms[family]
 	return record, edited

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"encoding/json"
 	"os"
 	"reflect"
@@ -12,10 +11,8 @@ import (
 	"valmont.example/kestrel/internal/control/ledger/bulletin"
 	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/siteversion"
 )
 
 // factAnswers is what a ledger concludes from its facts.
@@ -64,15 +61,13 @@ func TestTheFactsOfAReleasedLedgerAreKept(t *testing.T) {
 }
 
 // withManyFacts has a site lose part of a fill and three more fills, and get the first two back.
-func withManyFacts(t *testing.T, version siteversion.Version) *rig {
+func withManyFacts(t *testing.T) *rig {
 	r := newRig(t, 2)
 	takeEmptyFill := func(token string) {
 		_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: r.start(token).Number, Ended: true}, r.clock)
 		r.must(err)
 		r.pass(5 * time.Second)
 	}
-	r.txn.Head.SiteVersion = version
-	r.txn.SaveHead()
 	r.cut(1, false)
 	r.pass(time.Second)
 	rollBack := r.mirrorsNow()
@@ -98,7 +93,7 @@ func withManyFacts(t *testing.T, version siteversion.Version) *rig {
 }
 
 func TestRewordingTheHistoryChangesNoFact(t *testing.T) {
-	r := withManyFacts(t, siteversion.Third)
+	r := withManyFacts(t)
 	before := r.history.Facts
 	for key, value := range r.stored {
 		if strings.HasPrefix(key, persist.ChangePrefix) {
@@ -114,16 +109,18 @@ func TestRewordingTheHistoryChangesNoFact(t *testing.T) {
 	}
 }
 
-func TestFactsAtSiteVersionTwoAreStoredAsTheReleasedProgramReadsThem(t *testing.T) {
-	r, twin := withManyFacts(t, siteversion.Second), withManyFacts(t, siteversion.Third)
+func TestFactsThatSiteVersionTwoStoredAreReadFromTheirSentences(t *testing.T) {
+	r := withManyFacts(t)
+	before := r.history.Facts
 	for key, value := range r.stored {
-		if text, _ := persist.Unseal(key, value); strings.HasPrefix(key, persist.ChangePrefix) {
-			decoder := json.NewDecoder(bytes.NewReader(text))
-			decoder.DisallowUnknownFields()
-			r.must(decoder.Decode(new(model.Change)))
+		if strings.HasPrefix(key, persist.ChangePrefix) {
+			r.must(loads(func(_ string, c *bulletin.StoredChange) error {
+				r.stored[key] = persist.Seal(key, persist.MustJSON(c.Change))
+				return nil
+			})(key, value))
 		}
 	}
-	if r.elect(); !reflect.DeepEqual(r.history.Facts, twin.history.Facts) {
-		t.Errorf("its sentences give %+v, and the fields give %+v", r.history.Facts, twin.history.Facts)
+	if r.elect(); !reflect.DeepEqual(r.history.Facts, before) {
+		t.Errorf("the sentences give %+v, and the fields gave %+v", r.history.Facts, before)
 	}
 }

@@ -140,6 +140,7 @@ func (l *Ledger) load(nodes []site.Node, stored map[string][]byte) error {
 	}
 	l.claims.Inherit(stored)
 	l.transfers.NoteUncounted(l.history.Facts)
+	l.versions.RaiseOutgrown()
 	l.transfers.LastUnmarked = bulletin.LastRunOfVersionOne(l.history.Entries)
 	for _, f := range l.fills.List {
 		l.claims.UpgradeDeadTime(f)

@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/control/ledger/upkeep"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 type (
@@ -28,3 +29,8 @@ const (
 )
 
 var ErrAgain = catalog.ErrAgain
+
+// StoredSiteVersion returns the version in a ledger's records, or 0.
+func StoredSiteVersion(stored map[string][]byte) siteversion.Version {
+	return persist.StoredSiteVersion(stored)
+}

@@ -170,3 +170,25 @@ func TestALedgerTakesBackAVersionThatItsNodesKnowOf(t *testing.T) {
 		t.Errorf("the site stays at version %d", r.SiteVersion())
 	}
 }
+
+func TestALedgerOfAnOutgrownVersionIsRaisedAsItOpens(t *testing.T) {
+	for _, recovered := range []bool{false, true} {
+		r := newRig(t, 2)
+		r.txn.Head.SiteVersion = siteversion.First
+		r.txn.SaveHead()
+		r.cut(1, true)
+		r.park(span(0, blockIDs), 0, 1)
+		r.pass(5 * time.Second)
+		if recovered {
+			r.restore(nil)
+			r.recover()
+		} else if r.elect(); r.Notice().Version != 0 {
+			t.Errorf("nodes are told %+v before the stores have the raised ledger", r.Notice())
+		}
+		r.pass(5 * time.Second)
+		if r.Notice().Version != thisProgram.Oldest || r.transfers.LastUnmarked != 1 {
+			t.Errorf("nodes are told %+v, and the last run of site version 1 is %d", r.Notice(), r.transfers.LastUnmarked)
+		}
+		r.wantComplete(1, 1)
+	}
+}

@@ -6,6 +6,7 @@ package builder
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,10 +38,15 @@ func (b *Builder) standBy(ctx context.Context) {
 
 // hosts lists the nodes to stand by for.
 func (b *Builder) hosts() []site.Node {
-	if orders := b.orders.Load(); orders != nil && b.SiteVersion() >= siteversion.Third {
-		return orders.Watchers(b.readouts)
+	orders := b.orders.Load()
+	if orders == nil {
+		return nil
 	}
-	return nil
+	watchers := orders.Watchers(b.readouts)
+	if b.SiteVersion() < siteversion.Fourth { // the readouts of site version 3 take no such connection
+		return slices.DeleteFunc(slices.Clone(watchers), func(n site.Node) bool { return n.Role == site.Readout })
+	}
+	return watchers
 }
 
 // awaitSummons connects to a host, and works for it if it calls. A node that has lost its place in line hangs up.

@@ -55,8 +55,9 @@ type Finding struct {
 	Since Place `json:"since"`
 	// Length is that of the shortest windows that show the change.
 	Length int `json:"length"`
-	// Meant says that the crew has called the change right, so that the next run takes it as usual.
-	Meant bool `json:"meant,omitempty"`
+	// Meant says that the crew has called the change right, so that the next run takes it as usual. Its key is from when
+	// every acknowledgement said so.
+	Meant bool `json:"acknowledged,omitempty"`
 }
 
 // Record is what a watcher leaves for the next leader's.
@@ -113,6 +114,17 @@ func (w *Watcher) record() *Record {
 		record.Tracks[id] = t.record()
 	}
 	return &record
+}
+
+// ForThirdVersion returns the record without what only site version 4 may store. A leader that resumes from it has only
+// the usual counts at the present luminosity.
+func (r Record) ForThirdVersion() *Record {
+	r.Tracks = maps.Clone(r.Tracks)
+	for id, t := range r.Tracks {
+		t.First, t.Levels, t.Apart = packed{}, nil, nil
+		r.Tracks[id] = t
+	}
+	return &r
 }
 
 // CallMeant has the next run take as usual the changes that stand, either those of boards or the others. It returns a

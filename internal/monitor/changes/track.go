@@ -35,9 +35,12 @@ type track struct {
 type trackRecord struct {
 	// Menu is the version under which the usual counts were learnt.
 	Menu string `json:"menu"`
-	// level and First are filled in only for a record, but for the number of windows.
-	level
-	First packed `json:"first,omitzero"`
+	// Counts and Events are the usual ones, as in packed. They and First are filled in only for a record.
+	Counts []byte   `json:"counts"`
+	Events []uint64 `json:"events"`
+	First  packed   `json:"first,omitzero"`
+	// Windows is how many of the shortest the usual counts are made of.
+	Windows int `json:"windows"`
 	// Levels are the usual counts at other luminosities, the oldest first.
 	Levels []level `json:"levels,omitempty"`
 	// Apart has the boards that are meant to differ from the others of their kind.
@@ -66,9 +69,12 @@ type streak struct {
 
 func newTrack(s histogram.Spec, r trackRecord) *track {
 	t := &track{trackRecord: r, layout: layoutOf(s)}
+	usual := packed{r.Counts, r.Events}
 	var sound bool
-	t.first, _ = t.unpack(r.First)
-	if t.usual, sound = t.unpack(r.packed); !sound {
+	if t.first, sound = t.unpack(r.First); !sound { // as in a record of site version 3
+		t.first, _ = t.unpack(usual)
+	}
+	if t.usual, sound = t.unpack(usual); !sound {
 		t.Levels, t.Found = nil, nil
 		t.learnAfresh()
 	}
@@ -80,7 +86,8 @@ func newTrack(s histogram.Spec, r trackRecord) *track {
 
 func (t *track) record() trackRecord {
 	r := t.trackRecord
-	r.packed, r.First = pack(t.usual), pack(t.first)
+	usual := pack(t.usual)
+	r.Counts, r.Events, r.First = usual.Counts, usual.Events, pack(t.first)
 	return r
 }
 

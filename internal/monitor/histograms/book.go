@@ -4,6 +4,7 @@
 //
 //	~histograms/runs          the size of each run's record
 //	~histograms/run/N         a run's histograms
+//	~histograms/menu/FAMILY   the histograms that a family of menus was given at site version 3; the ledger has later ones
 package histograms
 
 import (
@@ -45,7 +46,7 @@ type Config struct {
 	Get func(key string) ([]byte, error)
 	// Menu parses a stored menu.
 	Menu func(version string) (*menu.Menu, error)
-	// Family returns the histograms that a [menu.Menu.Family] was last given, and false if it never was.
+	// Family returns the histograms that a [menu.Menu.Family] was last given in the ledger, and false if it never was.
 	Family func(family string) (model.FamilyHistograms, bool)
 	// Boards is how many the detector has.
 	Boards int
@@ -58,9 +59,10 @@ type Book struct {
 	config    Config
 	keptBytes int
 
-	declaring sync.Mutex    // is held while a declaration is made, and never taken under mu
-	declared  *lru.Cache    // by declaredKey
-	edits     atomic.Uint64 // counts the calls of ForgetDeclared
+	declaring sync.Mutex              // is held while a declaration is made, and never taken under mu
+	families  map[string]familyRecord // those that this term has stored; guarded by declaring
+	declared  *lru.Cache              // by declaredKey
+	edits     atomic.Uint64           // counts the calls of ForgetDeclared
 
 	mu      sync.Mutex
 	sizes   map[ids.Run]int // of the runs that are kept; nil until it has been read
@@ -78,7 +80,7 @@ type lastReport struct {
 	saves        []*save
 }
 
-// save stands for counts on their way to the quorum.
+// save stands for counts or declarations on their way to the quorum.
 type save struct{ done chan struct{} }
 
 func newSave() *save { return &save{make(chan struct{})} }
@@ -117,7 +119,7 @@ func (c Changes) Committed() {
 // NewBook resumes from the records that earlier leaders have committed.
 func NewBook(c Config) *Book {
 	return &Book{
-		config: c, keptBytes: KeptBytes, declared: lru.New(mostDeclared),
+		config: c, keptBytes: KeptBytes, declared: lru.New(mostDeclared), families: map[string]familyRecord{},
 		runs: map[ids.Run]*run{}, reports: map[string]lastReport{},
 	}
 }

@@ -15,6 +15,14 @@ import (
 // mostDeclared is how many menus' histograms stay in memory.
 const mostDeclared = 256
 
+// familyRecord is the form in which site version 3 stores the histograms of a [menu.Menu.Family].
+type familyRecord struct {
+	Watch []byte    `json:"watch,omitempty"`
+	Given time.Time `json:"given"`
+}
+
+func familyKey(m *menu.Menu) string { return keyPrefix + "menu/" + m.Family() }
+
 type declaredKey struct {
 	version string
 	edits   uint64
@@ -52,9 +60,11 @@ func (b *Book) declaration(version string) (*declaration, error) {
 	}
 	record, edited := b.config.Family(m.Family())
 	if !edited {
-		if record.Watch, err = m.WatchText(); err != nil {
+		earlier, err := b.outsideLedger(m)
+		if err != nil {
 			return nil, err
 		}
+		record = model.FamilyHistograms(earlier)
 	}
 	d := &declaration{given: record.Given, specs: map[histogram.ID]*histogram.Spec{}}
 	if len(record.Watch) > 0 {
@@ -76,6 +86,43 @@ func (b *Book) declaration(version string) (*declaration, error) {
 	d.Edition = hex.EncodeToString(sum[:8])
 	b.declared.Add(key, d)
 	return d, nil
+}
+
+// outsideLedger returns the histograms that a menu has until the ledger has a record of its family. They are those that
+// site version 3 stored, or else those of the menu's own text. The caller holds declaring.
+func (b *Book) outsideLedger(m *menu.Menu) (familyRecord, error) {
+	if record, found := b.families[m.Family()]; found {
+		return record, nil
+	}
+	record, found, err := read[familyRecord](b.config, familyKey(m))
+	if err == nil && !found {
+		record.Watch, err = m.WatchText()
+	}
+	return record, err
+}
+
+// WatchOutsideLedger returns the text of the histograms that a stored menu has until the ledger has a record of its family.
+func (b *Book) WatchOutsideLedger(stored *menu.Menu) ([]byte, error) {
+	b.declaring.Lock()
+	defer b.declaring.Unlock()
+	record, err := b.outsideLedger(stored)
+	return record.Watch, err
+}
+
+// DeclareOutsideLedger gives histograms to a stored menu's family, on a site at version 3. It reports whether the menu had
+// others until now.
+func (b *Book) DeclareOutsideLedger(stored *menu.Menu, watch []byte, now time.Time) (_ Saved, changed bool, _ error) {
+	b.declaring.Lock()
+	defer b.declaring.Unlock()
+	before, err := b.outsideLedger(stored)
+	if changed = !slices.Equal(before.Watch, watch); err != nil || !changed && len(watch) == 0 && before.Given.IsZero() {
+		return nil, false, err
+	}
+	record, saved := familyRecord{watch, now.UTC()}, Saved{newSave()}
+	b.families[stored.Family()] = record
+	b.ForgetDeclared()
+	b.change(Changes{Puts: map[string][]byte{familyKey(stored): encode(record)}, saves: saved})
+	return saved, changed, nil
 }
 
 // ForgetDeclared must be called when a family's histograms change, and before Config.Family can return again. It never waits.

@@ -105,9 +105,10 @@ func (h *Heartbeat) Unpack() (err error) {
 
 // Introduce sends one heartbeat by itself, and gives up when ctx ends. It serves only to have control hear of the node's
 // program, and the client of the site's version.
-func (c *Client) Introduce(ctx context.Context, beat Heartbeat) {
+func (c *Client) Introduce(ctx context.Context, beat Heartbeat) error {
 	beat.Protocol, beat.Speaks = Protocol, siteversion.Spoken()
-	_, _ = rpc.Do(ctx, c.conn, CallHeartbeat, beat, 0) // a refusal has the site's version too
+	_, err := rpc.Do(ctx, c.conn, CallHeartbeat, beat, 0) // a refusal has the site's version too
+	return err
 }
 
 // Notice returns what control has told this client of the site's version.

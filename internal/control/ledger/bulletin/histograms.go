@@ -14,7 +14,7 @@ const HistogramsPrefix = "histograms/"
 // HistogramEdit gives a stored menu's family the histograms of a file.
 type HistogramEdit struct {
 	Version, Family string
-	// Watch is the file's histograms, and Own those of the version's stored text, which count until the first edit.
+	// Watch is the file's histograms, and Own those that the version has until the ledger's first edit.
 	Watch, Own []byte
 }
 
@@ -40,7 +40,13 @@ func (me *Menus) EditHistograms(who string, edit HistogramEdit, now time.Time) e
 	record := model.FamilyHistograms{Watch: edit.Watch, Given: now.UTC()}
 	me.Histograms[edit.Family], me.Dirty[HistogramsPrefix+edit.Family] = record, record
 	if !slices.Equal(before.Watch, edit.Watch) {
-		me.history.Record(who, "histograms edit", me.Get(edit.Version).Name+" "+edit.Version)
+		me.NoteHistogramEdit(who, edit.Version, now)
 	}
 	return nil
+}
+
+// NoteHistogramEdit enters a change of a stored menu's histograms in the history.
+func (me *Menus) NoteHistogramEdit(who, version string, now time.Time) {
+	me.Now = now
+	me.history.Record(who, "histograms edit", me.Get(version).Name+" "+version)
 }

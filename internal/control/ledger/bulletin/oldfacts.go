@@ -56,7 +56,7 @@ func oldSubject(c model.Change) (about timeline.Subject) {
 }
 
 // LastRunOfVersionOne returns the newest run that a site had when it left site version 1, or 0 if it never had that version.
-// Only released programs wrote that entry, so its words cannot change.
+// Released programs wrote that entry too, so its words cannot change.
 func LastRunOfVersionOne(history []model.Change) ids.Run {
 	for _, change := range history {
 		var version int

@@ -78,7 +78,21 @@ func (ve *Versions) forgetSilent() {
 }
 
 func (ve *Versions) raise(who string, to siteversion.Version, remark string) {
-	ve.Head.SiteVersion, ve.raisedIn = to, ve.commits.Next()
+	ve.raisedIn = ve.commits.Next()
+	ve.enter(who, to, remark)
+}
+
+// RaiseOutgrown brings a ledger that has just been loaded up to the oldest version that the program speaks, since the
+// program cannot write an earlier one's records. The history gets each step, as if the site had taken them one at a time.
+// Nodes hear of it once this leader's ledger is established, and so on the stores.
+func (ve *Versions) RaiseOutgrown() {
+	for ve.Speaks.HasOutgrown(ve.Head.SiteVersion) {
+		ve.enter("ledger", ve.Head.SiteVersion+1, ", because a later program has opened the stopped site")
+	}
+}
+
+func (ve *Versions) enter(who string, to siteversion.Version, remark string) {
+	ve.Head.SiteVersion = to
 	ve.SaveHead()
 	ve.history.Record(who, "upgrade finish", "site version "+strconv.Itoa(int(to))+remark)
 }
