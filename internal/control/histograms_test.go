@@ -2,6 +2,7 @@ package control
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -13,9 +14,12 @@ import (
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
+func withHistogram(name string) []byte {
+	return []byte(string(menu.None) + "\nhistograms: {" + name + ": {of: jets, x: et, bins: [10, 0, 500]}}\n")
+}
+
 func (c *cluster) putWithHistogram(name string) model.Menu {
-	text := string(menu.None) + "\nhistograms: {" + name + ": {of: jets, x: et, bins: [10, 0, 500]}}\n"
-	return must(c.operator.PutMenu(c.Context(), "none", []byte(text)))
+	return must(c.operator.PutMenu(c.Context(), "none", withHistogram(name)))
 }
 
 // wantHistogram also checks how many edits the history has.
@@ -56,4 +60,13 @@ func TestOnlyACommandThatSucceedsEditsTheHistograms(t *testing.T) {
 	c.wantHistogram(version, "third", 2)
 	must(c.operator.MoveBacklog(ctx, userapi.MoveBacklog{Menu: version, Histograms: second.Histograms, Force: true}))
 	c.wantHistogram(version, "second", 3)
+}
+
+// A script states no site versions, and may follow the manual of a release whose commands took no histograms.
+func TestTheHistogramsThatAScriptStoresCountAtOnce(t *testing.T) {
+	c := newCluster(t)
+	version := c.putWithHistogram("first").Version
+	l, script := c.servers[len(c.servers)-1].leader.Load(), caller{ctx: t.Context(), who: "script", changed: new(atomic.Bool)}
+	must(l.putMenu(script, userapi.MenuFile{Name: "none", Text: withHistogram("second")}))
+	c.wantHistogram(version, "second", 1)
 }

@@ -3,9 +3,7 @@ package system
 import (
 	"encoding/json"
 	"os"
-	"path/filepath"
 	"reflect"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,10 +12,7 @@ import (
 )
 
 // releases are the commits whose stored data every later program must open.
-var releases = []string{"f41365d", "6fac9ee", "6bf5b62", "f2fe9f4", "b2c413b", "e605018"}
-
-// steppingStones gives the later releases through which a release's site must pass, one site version at a time.
-var steppingStones = map[string][]string{"b2c413b": {"e605018"}}
+var releases = []string{"f41365d", "6fac9ee", "6bf5b62", "f2fe9f4", "b2c413b", "e605018", "52283076"}
 
 // objectsIn is the objects among a command's lines.
 func objectsIn(s rig.Scratch, output string) (rows []map[string]any) {
@@ -56,18 +51,14 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			release := rig.BuildVersion(t, commit)
-			var between []string
-			for _, later := range steppingStones[commit] {
-				between = append(between, rig.BuildVersion(t, later))
-			}
-			openRelease(rig.New(t), release, between)
+			openRelease(rig.New(t), release)
 		})
 	}
 }
 
 // openRelease has a release finish run 1 and leave run 2, of the same collisions, waiting for stage two. The site is
-// then upgraded by each program in between, and at last opened by this one.
-func openRelease(s rig.Scratch, release string, between []string) {
+// then stopped, and opened by this program.
+func openRelease(s rig.Scratch, release string) {
 	old := func(line string) string { return s.Finish(s.StartAs(release, line+" --dir data"), 0) }
 	now := func(line string) string { return s.Run(line+" --dir data", 0) }
 	stop := func(up *rig.Program) {
@@ -87,19 +78,6 @@ func openRelease(s rig.Scratch, release string, between []string) {
 	}
 	old("export --run 1 --format raw --out raw")
 	stop(up)
-	for _, program := range between {
-		up = s.StartAs(program, "up --dir data")
-		s.Await(up, "ready")
-		oldNotes, err := filepath.Glob(s.Path("data/*/site-version-*"))
-		if err != nil {
-			s.Fatal(err)
-		}
-		s.Finish(s.StartAs(program, "upgrade finish --dir data"), 0)
-		s.Eventually("every node to note the new version", func() bool {
-			return !slices.ContainsFunc(oldNotes, func(note string) bool { _, err := os.Stat(note); return err == nil })
-		})
-		stop(up)
-	}
 
 	check := func() {
 		for question, rows := range told {

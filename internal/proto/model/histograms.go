@@ -7,7 +7,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 )
 
-// DeclaredHistograms is the histograms of one menu. They are those of the text that a start, switch or move last gave its version.
+// DeclaredHistograms is the histograms of one menu. They are those of the text that was last given to its version.
 type DeclaredHistograms struct {
 	// Edition differs whenever the rest does.
 	Edition string `json:"edition"`
@@ -74,7 +74,7 @@ func (s RunStarts) RunOf(block uint64) (run ids.Run) {
 }
 
 // FileHistograms is the histograms of a menu's file, which are no part of its version. Storing the file returns them. A start,
-// switch or move that passes them on gives them to the version, unless it is refused.
+// switch or move that passes them on gives them to the version, unless it is refused. They need site version 4.
 type FileHistograms struct {
 	// Watch is as in DeclaredHistograms. It is empty if the file declares none.
 	Watch []byte `json:"watch,omitempty"`
