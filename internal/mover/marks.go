@@ -30,6 +30,7 @@ type place struct {
 	marking  slowMutex   // held while the folder of the marks is changed; guards passedOn
 	passedOn []string    // notes of losses that have been reported, and not yet removed
 	roll     verify.Roll // belongs to the goroutine that frees
+	witness  destination.Witness
 	// The turn's mutex guards the other fields.
 	mark      string    // as this turn has left it there, or has heard of it
 	expiring  bool      // the bucket would delete a mark

@@ -94,11 +94,15 @@ func (t *turn) await(limit time.Duration) {
 // config returns what every transfer of this turn has in common.
 func (t *turn) config(run ids.Run, to site.Destination) verify.Config {
 	m := t.mover
-	return verify.Config{
+	c := verify.Config{
 		Reader: m.Reader, NodeDirs: []string{m.Site.Dir}, Turn: t.Turn,
 		Run: run, To: to.URL, Tables: to.Format != "", Workers: archive.BlocksAtOnce(),
 		Notice: func(format string, args ...any) { m.Log.Info(fmt.Sprintf(format, args...), "run", run, "to", to.URL) },
 	}
+	if home := slices.IndexFunc(t.policy.To, func(d site.Destination) bool { return d.Format == "" }); t.policy.Frees() && home >= 0 && t.policy.To[home].URL == to.URL {
+		c.Witness = &t.places[to.URL].witness
+	}
+	return c
 }
 
 // describe adds the turn's progress to a report.

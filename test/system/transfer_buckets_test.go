@@ -1,9 +1,11 @@
 package system
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -58,13 +60,55 @@ func TestEventsAreFreedIntoALockedBucketAndNotIntoAnExpiringOne(t *testing.T) {
 	if warning := m.Run(to("tape/tmp"), 0); !strings.Contains(warning, `rule "scratch" will delete it`) {
 		t.Errorf("a copy to an expiring bucket says %q", warning)
 	}
+	if refusal := m.Run(to("tape/2027")+" --free", 1); !strings.Contains(refusal, "delete the bucket's whole lifecycle configuration") {
+		t.Errorf("a bucket whose rule may have been narrowed is refused with %q", refusal)
+	}
 	if b := rig.RowsOf[archive.Summary](m, "blocks")[0]; b.FreedTo != "" {
 		t.Fatalf("block 0 is freed to %s", b.FreedTo)
 	}
-	for _, place := range []string{"tape/2027", "locked/2027"} {
+	filer := fmt.Sprint("http://", m.Net, "20:", port+1, "/buckets/tape/tmp/run-1/")
+	if len(stampedFiles(t, filer)) == 0 {
+		t.Error("the rule has stamped no file, so its removal tests nothing")
+	}
+	if err := client.SetBucketLifecycle(t.Context(), "tape", lifecycle.NewConfiguration()); err != nil {
+		t.Fatal(err)
+	}
+	for _, place := range []string{"tape/tmp", "tape/2027", "locked/2027"} {
 		if m.Run(to(place)+" --free", 0); !strings.Contains(rig.RowsOf[archive.Summary](m, "blocks")[0].FreedTo, place) {
 			t.Errorf("block 0 is not freed to %s", place)
 		}
 	}
+	if stamped := stampedFiles(t, filer); len(stamped) > 0 {
+		t.Errorf("these were only copies, and the removed rule will still delete them: %v", stamped)
+	}
 	m.Do("replay")
+}
+
+// stampedFiles asks SeaweedFS's own interface which files of a folder have a time to live. S3 does not show that.
+func stampedFiles(t *testing.T, folder string) (stamped []string) {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, folder+"?limit=100000", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Header.Set("Accept", "application/json")
+	answer, err := new(http.Transport).RoundTrip(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = answer.Body.Close() }()
+	var listing struct {
+		Entries []struct {
+			FullPath string
+			TTL      int `json:"TtlSec"`
+		}
+	}
+	if err := json.NewDecoder(answer.Body).Decode(&listing); err != nil || len(listing.Entries) == 0 {
+		t.Fatalf("%s lists no files: %v", folder, err)
+	}
+	for _, e := range listing.Entries {
+		if e.TTL > 0 {
+			stamped = append(stamped, e.FullPath)
+		}
+	}
+	return stamped
 }

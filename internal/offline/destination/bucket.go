@@ -53,7 +53,7 @@ func openBucket(u *url.URL, below []string) (Destination, error) {
 	options := &minio.Options{
 		Creds:  credentials.New(keys{}),
 		Secure: endpoint.Scheme == "https", Region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION")), MaxRetries: 2,
-		Transport: &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dial, MaxIdleConnsPerHost: 64, DisableCompression: true},
+		Transport: keepingRules{&http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: dial, MaxIdleConnsPerHost: 64, DisableCompression: true}},
 	}
 	b := &bucket{lease: leasePeriod, name: u.Host, prefix: path.Join("/", u.Path, path.Join(below...))}
 	settings := "endpoint=" + endpoint.Scheme + "://" + endpoint.Host

@@ -217,16 +217,23 @@ func (w *bucketWriter) Unlock() {
 
 func (w *bucketWriter) KeepsVersions() bool { return w.versioned.Load() }
 
-// Put writes a file only over the version that it finds, since a request that was given up may still arrive after
-// later ones. Segments and tar files need no such care, since their names stand for their contents.
+// overPresent makes a write depend on the version that a file has now, since a request that was given up may still arrive
+// after later ones. Segments and tar files need no such care, since their names stand for their contents.
+func (b *bucket) overPresent(ctx context.Context, name string) (options minio.PutObjectOptions, _ error) {
+	if ending := path.Ext(name); ending == ".seg" || ending == ".tar" {
+		return options, nil
+	}
+	found, err := b.stat(ctx, name)
+	if err = b.explain(name, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return options, err
+	}
+	return ifStill(found.ETag), nil
+}
+
 func (w *bucketWriter) Put(ctx context.Context, name string, content func(io.Writer) error) error {
-	var options minio.PutObjectOptions
-	if ending := path.Ext(name); ending != ".seg" && ending != ".tar" {
-		found, err := w.stat(ctx, name)
-		if err = w.explain(name, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		options = ifStill(found.ETag)
+	options, err := w.overPresent(ctx, name)
+	if err != nil {
+		return err
 	}
 	if err := w.Held(ctx); err != nil {
 		return err

@@ -1,6 +1,6 @@
 // Package destination reads and writes files outside the site: in a folder, or in S3-compatible storage.
 //
-// Its invariant is that a destination has one writer at a time, since files can be written only through its lock.
+// Its invariant is that a destination has one writer at a time, since files can be changed only through its lock.
 package destination
 
 import (
@@ -38,7 +38,8 @@ type Destination interface {
 	// asking again may help.
 	Retention(ctx context.Context, files ...File) ([]Verdict, error)
 	// CheckKeeps fails with ErrUnfit if these files must not become the only copy of anything:
-	// the storage is not known to keep them, or reading them back proves nothing.
+	// the storage is not known to keep them, or reading them back proves nothing. Passing is not enough to free
+	// anything, which takes Witness.Vouch.
 	CheckKeeps(ctx context.Context, names ...string) error
 }
 

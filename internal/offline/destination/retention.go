@@ -6,17 +6,14 @@ package destination
 import (
 	"cmp"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"io/fs"
 	"math"
-	"net/http"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/lifecycle"
 	"golang.org/x/sync/errgroup"
 )
@@ -67,6 +64,10 @@ func (b *bucket) Retention(ctx context.Context, files ...File) ([]Verdict, error
 	if err != nil {
 		return nil, err
 	}
+	return b.retentionUnder(ctx, rules, files)
+}
+
+func (b *bucket) retentionUnder(ctx context.Context, rules rules, files []File) ([]Verdict, error) {
 	verdicts := make([]Verdict, len(files))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(requestsAtOnce)
@@ -92,63 +93,43 @@ func (b *bucket) Retention(ctx context.Context, files ...File) ([]Verdict, error
 
 // CheckKeeps is as in Destination.
 func (b *bucket) CheckKeeps(ctx context.Context, names ...string) error {
+	rules, err := b.readRules(ctx)
+	if err != nil {
+		return err
+	}
+	return b.checkKeepsUnder(ctx, rules, names)
+}
+
+func (b *bucket) checkKeepsUnder(ctx context.Context, rules rules, names []string) error {
 	files := make([]File, len(names))
 	for i, name := range names {
 		files[i] = File{Name: name, OrMore: true}
 	}
-	verdicts, err := b.Retention(ctx, files...)
+	verdicts, err := b.retentionUnder(ctx, rules, files)
 	for i, verdict := range verdicts {
 		if err == nil && verdict.Retention != Kept {
-			return b.explain(names[i], fmt.Errorf("%s, so %w", verdict.Why, ErrUnfit))
+			return b.explain(names[i], fmt.Errorf("%s, so %w; %s", verdict.Why, ErrUnfit, rules.advice()))
 		}
 	}
 	return err
 }
 
-// rules is what a bucket has told of its lifecycle.
-type rules struct {
-	list []lifecycle.Rule
-	// hidden means that the keys may not read the rules, and garbled that the server's answer made no sense.
-	hidden  bool
-	garbled error
-}
-
-// readRules fails only if asking again may help.
-func (b *bucket) readRules(ctx context.Context) (rules, error) {
-	var config *lifecycle.Configuration
-	err := whileOverloaded(ctx, func() (err error) {
-		config, err = b.client.GetBucketLifecycle(ctx, b.name)
-		return err
-	})
-	_, otherDocument := errors.AsType[xml.UnmarshalError](err)
-	_, noDocument := errors.AsType[*xml.SyntaxError](err)
-	switch status := minio.ToErrorResponse(err).StatusCode; {
-	case err == nil:
-		return rules{list: config.Rules}, nil
-	case status == http.StatusNotFound && !isBare404(err):
-		return rules{}, nil
-	case status == http.StatusMethodNotAllowed || status == http.StatusNotImplemented || otherDocument && strings.Contains(err.Error(), "ListBucketResult"):
-		return rules{}, nil // the server has no lifecycle, and some then ignore the query and list the bucket
-	case status == http.StatusForbidden:
-		return rules{hidden: true}, nil
-	case status == http.StatusBadRequest || otherDocument || noDocument:
-		return rules{garbled: err}, nil
-	}
-	return rules{}, fmt.Errorf("reading the lifecycle rules of %w", b.explain("", err))
-}
-
 // judge takes a file that has no tags, and for which the server has given no date.
 func (r rules) judge(key string, file File, exists bool) Verdict {
-	if r.garbled != nil {
-		return Verdict{Why: fmt.Sprintf("the bucket's lifecycle rules cannot be read (%v)", r.garbled)}
-	} else if r.hidden && !exists {
+	if r.hidden && !exists {
 		return Verdict{Why: "the keys may not read the bucket's lifecycle rules"}
 	}
 	least, most := file.Bytes, file.Bytes
 	if file.OrMore {
 		most = math.MaxInt64
 	}
-	verdict := Verdict{Retention: Kept}
+	verdict := Verdict{Why: r.doubt(key)}
+	if verdict.Why == "" {
+		verdict.Retention = Kept
+	}
+	if r.garbled != nil { // a rule that is half understood must not excuse a loss either
+		return verdict
+	}
 	for _, rule := range r.list {
 		filter, and := rule.RuleFilter, rule.RuleFilter.And
 		from, to := max(filter.ObjectSizeGreaterThan, and.ObjectSizeGreaterThan)+1, int64(math.MaxInt64)
@@ -156,7 +137,7 @@ func (r rules) judge(key string, file File, exists bool) Verdict {
 			to = below - 1
 		}
 		switch {
-		case !deletesUnder(rule, key) || most < from || least > to:
+		case rule.Status != enabled || !deletesUnder(rule, key) || most < from || least > to:
 		case max(least, 1) >= from && most <= to:
 			verdict = Verdict{Expires, fmt.Sprintf("the bucket's lifecycle rule %q will delete it", rule.ID), file.tooYoungFor(earliestDeletion(rule, file.WrittenSince))}
 			if !verdict.NotYet {
@@ -169,11 +150,12 @@ func (r rules) judge(key string, file File, exists bool) Verdict {
 	return verdict
 }
 
-// deletesUnder reports whether a rule expires the current version of a file that has no tags, if its size fits.
+// deletesUnder reports whether a rule expires the current version of a file that has no tags, if its size fits and
+// the rule is in force.
 func deletesUnder(rule lifecycle.Rule, key string) bool {
 	filter, and := rule.RuleFilter, rule.RuleFilter.And
 	expires := !rule.Expiration.IsDaysNull() || !rule.Expiration.IsDateNull() || !rule.AllVersionsExpiration.IsNull()
-	return rule.Status == "Enabled" && expires && strings.HasPrefix(key, cmp.Or(rule.Prefix, filter.Prefix, and.Prefix)) && filter.Tag.IsEmpty() && len(and.Tags) == 0
+	return expires && strings.HasPrefix(key, cmp.Or(rule.Prefix, filter.Prefix, and.Prefix)) && filter.Tag.IsEmpty() && len(and.Tags) == 0
 }
 
 // clockSlack allows for the clocks of the server, of control and of this machine.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"testing"
 )
 
@@ -14,6 +15,7 @@ func rule(filter string) string {
 // withRules is a server that gives one answer to every request for its lifecycle rules. It lists nothing.
 type withRules struct {
 	*server
+	name   string // by which it calls itself
 	status int
 	text   string
 }
@@ -21,6 +23,7 @@ type withRules struct {
 func (s withRules) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	switch query := r.URL.Query(); {
 	case query.Has("lifecycle"):
+		w.Header().Set("Server", s.name)
 		w.WriteHeader(s.status)
 		_, _ = io.WriteString(w, s.text)
 	case query.Has("list-type"):
@@ -50,7 +53,7 @@ func TestWhatEachAnswerAboutTheRulesMeans(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx := t.Context()
-			b := bucketOn(t, withRules{&server{files: map[string][]byte{"there": []byte(markText)}}, c.status, c.text})
+			b := bucketOn(t, withRules{&server{files: map[string][]byte{"there": []byte(markText)}}, "AmazonS3", c.status, c.text})
 			size := int64(len(markText))
 			got, err := b.Retention(ctx, File{Name: "there"}, File{Name: "gone", Bytes: size}, File{Name: "gone", Bytes: size, OrMore: true})
 			if must(t, err); got[0].Retention != c.there || got[1].Retention != c.gone || got[2].Retention != c.unsized {
@@ -64,6 +67,40 @@ func TestWhatEachAnswerAboutTheRulesMeans(t *testing.T) {
 			}
 			if _, err := CheckMark(ctx, b.URL(), "mark-that-has-gone"); errors.Is(err, ErrStrange) != (c.gone != Expires) {
 				t.Errorf("a missing mark gives %v", err)
+			}
+		})
+	}
+}
+
+func TestOnlyRulesThatAreUnderstoodAndCanBeBelievedAllowAnOnlyCopy(t *testing.T) {
+	const on, off, month = "<Status>Enabled</Status>", "<Status>Disabled</Status>", "<Expiration><Days>30</Days></Expiration>"
+	const tape, elsewhere = "<Transition><Days>1</Days><StorageClass>GLACIER</StorageClass></Transition>", "<Filter><Prefix>tmp/</Prefix></Filter>"
+	for name, c := range map[string]struct{ server, rule, refusal string }{
+		"Google's dialect":           {"AmazonS3", "<Action><Delete/></Action><Condition><Age>30</Age></Condition>", "not understood"},
+		"an unknown action":          {"AmazonS3", on + tape + "<Purge/>", "not understood"},
+		"an unknown time":            {"AmazonS3", on + "<Expiration><Hours>3</Hours></Expiration>", "not understood"},
+		"no time":                    {"AmazonS3", on + "<Expiration><Days>0</Days></Expiration>", "not understood"},
+		"a time that is no number":   {"AmazonS3", on + "<Expiration><Days>soon</Days></Expiration>", "not understood"},
+		"an unknown filter":          {"AmazonS3", on + month + "<Filter><Prefix>tmp/</Prefix><Or/></Filter>", "not understood"},
+		"two prefixes":               {"AmazonS3", on + month + "<Prefix>run</Prefix><Prefix>tmp/</Prefix>", "not understood"},
+		"an unknown status":          {"AmazonS3", "<Status>enabled</Status>" + month, "not understood"},
+		"no status":                  {"AmazonS3", month, "not understood"},
+		"no action":                  {"AmazonS3", on, "not understood"},
+		"a move to tape":             {"", on + tape, ""},
+		"disabled at Amazon":         {"AmazonS3", off + month, ""},
+		"disabled somewhere else":    {"", off + month, "only disabled"},
+		"for other files":            {"", on + month + elsewhere, ""},
+		"perhaps narrowed":           {"SeaweedFS 30GB 4.18", on + month + elsewhere, "delete the bucket's whole lifecycle configuration"},
+		"hidden where dates are not": {"", "", "may not read"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			answer := withRules{&server{files: map[string][]byte{"there": {1}}}, c.server, http.StatusForbidden, ""}
+			if c.rule != "" {
+				answer.status, answer.text = http.StatusOK, "<LifecycleConfiguration><Rule>"+c.rule+"</Rule></LifecycleConfiguration>"
+			}
+			err := bucketOn(t, answer).CheckKeeps(t.Context(), "there")
+			if (err == nil) != (c.refusal == "") || err != nil && (!errors.Is(err, ErrUnfit) || !strings.Contains(err.Error(), c.refusal)) {
+				t.Errorf("got %v, want %q", err, c.refusal)
 			}
 		})
 	}

@@ -55,6 +55,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	sum, name := md5.Sum(body), filepath.Base(r.URL.Path)
 	data, exists := s.files[name]
 	etag := fmt.Sprintf(`"%x"`, md5.Sum(data))
+	w.Header().Set("Server", "AmazonS3")
 	switch match := r.Header.Get("If-Match"); {
 	case r.URL.Query().Has("lifecycle"):
 		w.WriteHeader(http.StatusForbidden)

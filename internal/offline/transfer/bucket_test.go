@@ -33,7 +33,10 @@ type bucket struct {
 	recalls  map[string]int // of each file; nil if the keys may not ask for that
 	expires  bool           // a rule deletes the files after a day
 	filter   string         // of that rule
-	spoiled  string         // a key whose contents are never sent in full
+	// stamped is nil for a server like Amazon's. Otherwise it has the files that will be deleted whatever the rules say later.
+	stamped map[string]bool
+	onPut   func(key string)
+	spoiled string // a key whose contents are never sent in full
 	// The request with the number unlucky is answered with 503.
 	requests, unlucky int
 }
@@ -59,11 +62,16 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	key := strings.TrimPrefix(r.URL.Path, "/tape/")
 	data, exists := b.files[key]
 	refuse := func(status int, code string) { http.Error(w, "<Error><Code>"+code+"</Code></Error>", status) }
+	if b.stamped == nil {
+		w.Header().Set("Server", "AmazonS3")
+	}
 	switch b.requests++; {
 	case b.requests == b.unlucky:
 		refuse(http.StatusServiceUnavailable, "SlowDown")
 	case r.URL.Query().Has("lifecycle") && b.expires:
 		_, _ = io.WriteString(w, "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter>"+b.filter+"</Filter><Expiration><Days>1</Days></Expiration></Rule></LifecycleConfiguration>")
+	case r.URL.Query().Has("lifecycle") && b.stamped != nil:
+		refuse(http.StatusNotFound, "NoSuchLifecycleConfiguration")
 	case r.URL.Query().Has("lifecycle"):
 		refuse(http.StatusForbidden, "AccessDenied")
 	case r.URL.Query().Has("restore") && b.recalls == nil:
@@ -85,7 +93,12 @@ func (b *bucket) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		_, _ = fmt.Fprintf(w, "<ListBucketResult>%s</ListBucketResult>", &list)
 	case r.Method == http.MethodPut:
 		b.files[key], b.cold[key] = body, false
-		b.versions[key]++
+		if b.versions[key]++; b.stamped != nil {
+			b.stamped[key] = b.expires
+		}
+		if b.onPut != nil {
+			b.onPut(key)
+		}
 		w.Header().Set("x-amz-version-id", fmt.Sprint(b.versions[key]))
 	case !exists:
 		refuse(http.StatusNotFound, "NoSuchKey")

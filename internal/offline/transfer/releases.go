@@ -86,6 +86,5 @@ func (t *transfer) placeRelease(ctx context.Context, hash release.Hash) error {
 
 // checkReleases fails unless every release has been read back, and has not been lost since.
 func (t *transfer) checkReleases(ctx context.Context) error {
-	_, err := t.releases.CheckKept(ctx, t.folder)
-	return cmp.Or(err, t.releases.failure())
+	return cmp.Or(t.releases.CheckKept(ctx, t.folder), t.releases.failure())
 }

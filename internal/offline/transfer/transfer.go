@@ -128,6 +128,9 @@ func newTransfer(c Config) *transfer {
 
 // Run transfers a run, or carries on with it. It verifies again what was done before, and mends what it can.
 func Run(ctx context.Context, c Config) (Result, error) {
+	if c.Free && c.Witness == nil {
+		c.Witness = new(destination.Witness)
+	}
 	t := newTransfer(c)
 	result, err := t.copyRun(ctx)
 	if t.freer != nil {
@@ -150,6 +153,10 @@ func (t *transfer) copyRun(ctx context.Context) (Result, error) {
 	defer t.writer.Unlock()
 	if err := t.confirmTurn(ctx); err != nil {
 		return Result{}, err
+	}
+	if t.Witness != nil {
+		defer t.Witness.Watch(ctx, t.folder.At)()
+		t.writer = t.Witness.Writer(t.writer)
 	}
 	if err = t.resume(ctx); err == nil {
 		err = t.copyUntilCurrent(ctx)

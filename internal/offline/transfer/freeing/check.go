@@ -15,6 +15,8 @@ import (
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/releasestore"
+	"valmont.example/kestrel/internal/selection/release"
 )
 
 // Check says whether some blocks may be freed now, and returns what the ledger is to record of each. It trusts no
@@ -28,10 +30,11 @@ func (f *Freer) Check(ctx context.Context, blocks []model.Block) (map[uint64]mod
 		}
 		f.run.Blocks = max(f.run.Blocks, b.Block+1)
 	}
+	defer f.witness.Watch(ctx, home.At)()
 	if err := f.checkEveryPlace(ctx, blocks); err != nil {
 		return nil, fmt.Errorf("not freeing: %w", err)
 	}
-	if err := f.checkHome(ctx, home); err != nil {
+	if err := f.checkHome(ctx, home, blocks); err != nil {
 		return nil, fmt.Errorf("not freeing: %w", err)
 	}
 	proofs := map[uint64]model.Freed{}
@@ -70,18 +73,14 @@ func (f *Freer) checkEveryPlace(ctx context.Context, blocks []model.Block) error
 }
 
 // checkHome fails unless the place that is to have the only copies can be trusted with them.
-func (f *Freer) checkHome(ctx context.Context, home *place) error {
+func (f *Freer) checkHome(ctx context.Context, home *place, blocks []model.Block) error {
 	if err := f.patrol.Advance(ctx, home.Folder, f.run, manifest.BytesOf(home.batch)); err != nil {
 		return err
 	}
 	if err := home.CheckLasts(); err != nil {
 		return err
 	}
-	names := append([]string{destination.ManifestName}, home.tars...)
-	for _, e := range home.batch {
-		names = append(names, e.File)
-	}
-	if err := verify.Retry(ctx, func() error { return home.At.CheckKeeps(ctx, names...) }); err != nil || f.Lock == nil {
+	if err := f.makeLasting(ctx, home, blocks); err != nil || f.Lock == nil {
 		return err
 	}
 	return verify.Retry(ctx, func() error { return f.Lock.Held(ctx) })
@@ -95,9 +94,9 @@ type place struct {
 	releases verify.Releases
 	roll     *verify.Roll // nil unless the destination is one of the site's own
 
-	// These are from the last checkHolds: the blocks' entries, and the names of the releases' files.
+	// These are from the last checkHolds: the blocks' entries, and the releases by the names of their files.
 	batch []manifest.Entry
-	tars  []string
+	tars  map[string]release.Hash
 }
 
 func newPlace(folder *verify.Folder, isHome bool) *place {
@@ -111,7 +110,7 @@ func newPlace(folder *verify.Folder, isHome bool) *place {
 // checkHolds fails unless the manifest lists the blocks as they are now, and their files and releases read back intact.
 // Away from home, a file may also have expired.
 func (p *place) checkHolds(ctx context.Context, run model.RunInfo, blocks []model.Block) error {
-	p.batch, p.tars = nil, nil
+	p.batch, p.tars = nil, map[string]release.Hash{}
 	m, err := p.readManifest(ctx)
 	if errors.Is(err, fs.ErrNotExist) && !p.isHome {
 		if expired, err := p.ExpiredWithManifest(ctx, numbersOf(blocks)); expired || err != nil {
@@ -196,7 +195,7 @@ func (p *place) checkHoldsBlock(ctx context.Context, b model.Block, e manifest.E
 }
 
 // checkHoldsReleases fails unless the folder has all that is needed to replay some blocks.
-func (p *place) checkHoldsReleases(ctx context.Context, m manifest.Manifest, blocks []model.Block) (err error) {
+func (p *place) checkHoldsReleases(ctx context.Context, m manifest.Manifest, blocks []model.Block) error {
 	for i, b := range blocks {
 		for _, share := range b.EveryShare() {
 			if _, has := m.Menus.Get(share.Menu); !has && share.Menu != "" && p.batch[i].File != "" { // or else it has expired
@@ -210,7 +209,7 @@ func (p *place) checkHoldsReleases(ctx context.Context, m manifest.Manifest, blo
 		if err != nil && (p.isHome || !errors.Is(err, verify.ErrExpired)) {
 			return fmt.Errorf("release %s cannot be read back, so its events cannot be replayed from the destination: %w", model.ShortHash(hash), err)
 		}
+		p.tars[releasestore.TarName(hash)] = hash
 	}
-	p.tars, err = p.releases.CheckKept(ctx, p.Folder)
-	return err
+	return p.releases.CheckKept(ctx, p.Folder)
 }

@@ -16,7 +16,7 @@ import (
 )
 
 // CheckClaims checks somebody else's word that some blocks of c.Run have been copied out of the site, and fails unless a
-// transfer would free them there. It ignores c.To, and writes nothing.
+// transfer would free them there. It ignores c.To.
 func CheckClaims(ctx context.Context, c verify.Config, claims map[uint64]model.Freed) error {
 	var numbers ids.Set
 	for number := range claims {

@@ -3,6 +3,7 @@
 package freeing
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,8 +31,8 @@ type Control interface {
 	Free(context.Context, userapi.Free) (int, error)
 }
 
-// Freer frees blocks of one run that have been copied to one or more destinations. It writes nothing there, and belongs
-// to one goroutine.
+// Freer frees blocks of one run that have been copied to one or more destinations. It changes no file's bytes there, and
+// belongs to one goroutine.
 type Freer struct {
 	// Lock is set by a caller that holds the lock of the home folder. A mover holds none, and control checks its turn instead.
 	Lock destination.Writer
@@ -42,6 +43,10 @@ type Freer struct {
 	run     model.RunInfo
 	places  []*place // the first is home
 	patrol  verify.Patrol
+	witness *destination.Witness // of home
+	// vouched has the files that all the run's blocks share, once an earlier batch relies on them. Each has the
+	// witness's count of changes then, and is not written again until that rises.
+	vouched map[string]int
 	// hasOnlyCopies means that all the run's only copies have been found once. The patrol watches them from then on.
 	hasOnlyCopies bool
 }
@@ -49,7 +54,7 @@ type Freer struct {
 // New takes the folder from which the site will read the events, which must hold archives, and the run's other folders.
 // It already refuses a home that Check would refuse for where it is, or for the runs beside it.
 func New(ctx context.Context, control Control, home *verify.Folder, others ...*verify.Folder) (_ *Freer, err error) {
-	f := &Freer{control: control}
+	f := &Freer{control: control, witness: cmp.Or(home.Witness, new(destination.Witness)), vouched: map[string]int{}}
 	for _, folder := range append([]*verify.Folder{home}, others...) {
 		f.places = append(f.places, newPlace(folder, folder == home))
 	}

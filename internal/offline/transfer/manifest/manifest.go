@@ -137,8 +137,18 @@ func (m Manifest) Encode() ([]byte, error) {
 // Read returns the manifest in a run's folder. The error wraps fs.ErrNotExist if there is none.
 // With ErrAltered, the manifest is returned as it is.
 func Read(ctx context.Context, from destination.Destination) (Manifest, error) {
+	return read(ctx, from, new(bytes.Buffer))
+}
+
+// ReadText returns the bytes of a sound manifest. It fails as Read does.
+func ReadText(ctx context.Context, from destination.Destination) ([]byte, error) {
 	var text bytes.Buffer
-	if err := from.ReadBack(ctx, destination.ManifestName, &text); destination.BadSector(err) {
+	_, err := read(ctx, from, &text)
+	return text.Bytes(), err
+}
+
+func read(ctx context.Context, from destination.Destination, text *bytes.Buffer) (Manifest, error) {
+	if err := from.ReadBack(ctx, destination.ManifestName, text); destination.BadSector(err) {
 		return Manifest{}, fmt.Errorf("%s in %s %w: %w", destination.ManifestName, from.URL(), ErrGarbled, err)
 	} else if err != nil {
 		return Manifest{}, err

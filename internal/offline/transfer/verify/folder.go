@@ -37,6 +37,8 @@ type Config struct {
 	Policy *model.TransferStatus
 	// Notice is called with what the user should know.
 	Notice func(format string, args ...any)
+	// Witness is set if blocks may be freed into the destination. Sharing it with the Freer spares files a second write.
+	Witness *destination.Witness
 
 	// The other fields are for movers.
 

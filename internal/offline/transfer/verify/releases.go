@@ -122,16 +122,15 @@ func (r *Releases) Doubt(batchBytes int64) {
 	}
 }
 
-// CheckKept returns the names of the files that have been read back. It fails if one of them has been lost since.
-func (r *Releases) CheckKept(ctx context.Context, f *Folder) (names []string, _ error) {
+// CheckKept fails if one of the files that have been read back has been lost since.
+func (r *Releases) CheckKept(ctx context.Context, f *Folder) error {
 	for _, hash := range slices.Sorted(maps.Keys(r.verified)) {
 		file := manifest.Entry{File: releasestore.TarName(hash), Bytes: r.verified[hash]}
 		if lost, err := f.Missing(ctx, []manifest.Entry{file}); err != nil {
-			return nil, err
+			return err
 		} else if len(lost) > 0 {
-			return nil, fmt.Errorf("%w; run this again once the storage is sound", f.Loss(file.File, nil))
+			return fmt.Errorf("%w; run this again once the storage is sound", f.Loss(file.File, nil))
 		}
-		names = append(names, file.File)
 	}
-	return names, nil
+	return nil
 }
