@@ -53,6 +53,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [a-recovery-holds.md](a-recovery-holds.md): What a recovery does when it may have lost commits, and typed facts in the history.
 - [mirroring-the-ledger.md](mirroring-the-ledger.md): How the ledger outlives control's disks.
 - [freeing-a-run.md](freeing-a-run.md): How a run leaves the stores.
+- [evidence-that-a-file-will-last.md](evidence-that-a-file-will-last.md): Why some buckets' files are written again before they become only copies.
 - [one-answer-before-freeing.md](one-answer-before-freeing.md): One check before freeing, whether a bucket is meant to keep a file, and real movers in the simulation.
 - [trusting-a-destination.md](trusting-a-destination.md): One writer, lost files, expiry and Object Lock; reading a run with no site.
 - [peers-and-layers.md](peers-and-layers.md): Which packages may import which.
@@ -239,7 +240,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-forced-stop-ended-readouts-apart.md](bugs/a-forced-stop-ended-readouts-apart.md): A forced stop ended the readouts at different IDs.
 - [a-large-event-brought-advice-to-add-nodes.md](bugs/a-large-event-brought-advice-to-add-nodes.md): An event that was too large brought advice to add nodes.
 - [a-race-in-etcd.md](bugs/a-race-in-etcd.md): A harmless data race inside etcd failed a test.
+- [a-removed-rule-still-deleted-freed-events.md](bugs/a-removed-rule-still-deleted-freed-events.md): A lifecycle rule that had been removed still deleted freed events.
 - [a-replaced-dispatchers-level-stayed.md](bugs/a-replaced-dispatchers-level-stayed.md): A replaced dispatcher's prescale level stayed for ever.
+- [a-rule-in-another-dialect.md](bugs/a-rule-in-another-dialect.md): A lifecycle rule that was not understood passed for none.
 - [a-stray-archive-unfiled-volumes-for-ever.md](bugs/a-stray-archive-unfiled-volumes-for-ever.md): A leftover archive was never deleted, and made the ledger write manifests without end.
 - [a-successor-never-tried-whole-events.md](bugs/a-successor-never-tried-whole-events.md): A successor could stay at the top prescale level on a sound site.
 - [a-run-cut-short-showed-no-loss.md](bugs/a-run-cut-short-showed-no-loss.md): A run that ended without its feeders showed a live time of 100%.
