@@ -34,6 +34,7 @@ type connection struct {
 	out     io.Writer
 	lane    int
 	opened  time.Time // just before the hello
+	held    []*Run    // the feeder's runs at that time
 	streams []*stream // guarded by feeder.mu
 }
 
@@ -60,8 +61,9 @@ func (f *feeder) connect(ctx context.Context, lane int) error {
 	// The readout's absence is counted in attempts, so that a pause of this process is no part of it.
 	for away := time.Duration(0); ctx.Err() == nil; away += redialPause {
 		f.mu.Lock()
-		inRun := len(f.runs) > 0
+		held := slices.Clone(f.runs)
 		f.mu.Unlock()
+		inRun := len(held) > 0
 		if f.GiveUp != nil && f.GiveUp(away, inRun) {
 			return errReadoutGone
 		}
@@ -74,7 +76,7 @@ func (f *feeder) connect(ctx context.Context, lane int) error {
 			if _, isSpare := conn.(spare); isSpare && inRun {
 				_ = conn.SetReadDeadline(time.Now().Add(welcomePatience)) // fails only if the connection is closed
 			}
-			err = (&connection{feeder: f, conn: conn, lane: lane, opened: time.Now()}).serve(ctx)
+			err = (&connection{feeder: f, conn: conn, lane: lane, opened: time.Now(), held: held}).serve(ctx)
 			away = 0
 		}
 		if r, refused := errors.AsType[*board.Refusal](err); refused && r.Code == board.CodeReplaced && f.Lanes == 0 {
@@ -99,7 +101,8 @@ func (c *connection) serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { _ = c.conn.Close() })
 	group.Go(c.listen)
-	group.Go(func() (err error) {
+	group.Go(func() error {
+		err := c.nameHeldRuns()
 		for err == nil {
 			err = c.sendNext(ctx)
 		}
@@ -126,6 +129,20 @@ func (c *connection) greet(ctx context.Context) (err error) {
 		_ = conn.Close() // the first error says more
 	}
 	return err
+}
+
+// nameHeldRuns asks the readout about the runs that this feeder still holds. The site may have finished one while there
+// was no connection. No welcome names such a run, and the readout answers with its last status instead.
+func (c *connection) nameHeldRuns() error {
+	if c.Synthetic { // it never waits for the site
+		return nil
+	}
+	for _, r := range c.held {
+		if _, err := c.out.Write(board.Encode(board.KindJoined, board.Mark{BeamNs: max(r.joinedNs, 0), Fill: uint64(r.Number)})); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // socket returns the connection's kernel socket, or nil if it has none, as with a pipe in a test.
@@ -193,6 +210,8 @@ func (c *connection) take(kind uint32, body *bytes.Buffer) error {
 				if c.hear(c.streams[at].Run, status); status.Ended == board.Over {
 					c.streams = slices.Delete(c.streams, at, at+1)
 				}
+			} else if status.Ended == board.Over {
+				c.forget(func(r *Run) bool { return uint64(r.Number) == number && slices.Contains(c.held, r) })
 			}
 		})
 		return nil

@@ -156,3 +156,17 @@ func TestALastRunIsSentAgainToAReadoutThatWasLongAway(t *testing.T) {
 		}
 	})
 }
+
+func TestServeReturnsIfItsLastRunWasFinishedWhileTheReadoutWasAway(t *testing.T) {
+	withPlayer(t, func(*Run, func()) error { return ErrLastRun }, func(p *player) {
+		p.HangUp()
+		time.Sleep(time.Minute)
+		p.Tell(2, board.Status{Ended: board.Over})
+		p.wantServing()
+		if named := p.Got().Joins; len(named) != 1 || named[0].Fill != 3 {
+			t.Errorf("the feeder has named %+v", named)
+		}
+		p.Tell(3, board.Status{Ended: board.Over})
+		p.wantServedAtOnce(nil)
+	})
+}

@@ -143,38 +143,40 @@ func (r *Run) write(serving context.Context, take func(context.Context, *Run) er
 	switch {
 	case last:
 	case leaving:
-		return r.leave()
+		r.leave()
+		return nil
 	case err != nil && (r.live.Err() == nil || !errors.Is(err, context.Canceled)):
-		return errors.Join(err, r.leave())
+		r.leave()
+		return err
 	}
-	failed := r.markAll()
-	if r.feeder.update(func() { r.written = true }); failed == nil && last {
+	r.markAll()
+	if r.feeder.update(func() { r.written = true }); last {
 		return ErrLastRun
 	}
-	return failed
+	return nil
 }
 
 // leave marks what has been written, for a program that does not end the run. Another process may go on from that mark, so
 // it covers no ID or time that has jumped, and no reserved room that may still be empty.
-func (r *Run) leave() error {
+func (r *Run) leave() {
 	if r.held = nil; !r.doubted.steady {
 		r.settle(0, 0)
 	}
 	if r.feeder.Synthetic || r.reserved || r.eventNs < 0 && !r.doubted.steady {
-		return nil
+		return
 	}
-	return r.markAll()
+	r.markAll()
 }
 
-// markAll writes the events that were held back, and marks them.
-func (r *Run) markAll() error {
+// markAll writes the events that were held back, and marks them. Nothing follows that mark, so it is never held back itself.
+func (r *Run) markAll() {
 	r.release(math.MaxInt64)
 	r.settle(math.MaxUint64, math.MaxInt64)
 	endNs := max(r.newest.ns, r.eventNs+1)
 	if endNs == r.newest.ns && r.nextID != r.newest.id { // that mark was too late
 		endNs++
 	}
-	return r.Mark(endNs, r.nextID)
+	r.mark(endNs, r.nextID)
 }
 
 func (r *Run) stopIfLongEnough() {

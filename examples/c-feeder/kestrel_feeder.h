@@ -311,6 +311,11 @@ static inline void kestrel_mark_written(struct kestrel_feeder *f, struct kestrel
   if (r->event_ns >= 0 && r->event_ns >= r->marked_ns) kestrel_write_mark(f, r, r->event_ns + 1, r->next_id);
 }
 
+// kestrel_mark_all marks the events that are written, also those that precede a mark whose time was too late.
+static inline void kestrel_mark_all(struct kestrel_feeder *f, struct kestrel_run *r) {
+  if (r->next_id != r->marked_id) kestrel_write_mark(f, r, (r->event_ns > r->marked_ns ? r->event_ns : r->marked_ns) + 1, r->next_id);
+}
+
 // kestrel_retract corrects the newest mark if it passed over id, and nothing has followed it. The readout does the same if it has been sent.
 static inline void kestrel_retract(struct kestrel_run *r, uint64_t id) {
   if (r->leap_to != r->next_id || id < r->leap_from || id >= r->leap_to) return;
@@ -462,7 +467,13 @@ static inline int kestrel_attach(struct kestrel_feeder *f) {
   kestrel_check(link >= 0, "socket");
   for (int i = 0; i < f->run_count; i++) f->runs[i].welcomed = false;
   f->asked = kestrel_clock(CLOCK_MONOTONIC);
-  if (connect(link, (struct sockaddr *)&address, sizeof address) == 0 && sendmsg(link, &message, MSG_NOSIGNAL) > 0) return link;
+  bool sent = connect(link, (struct sockaddr *)&address, sizeof address) == 0 && sendmsg(link, &message, MSG_NOSIGNAL) > 0;
+  // The site may have finished a run while there was no connection. No welcome names such a run, so the readout is asked.
+  for (struct kestrel_run *r = f->runs; sent && r < f->runs + f->run_count; r++) {
+    struct { struct kestrel_header header; uint64_t ns, id, run; } joined = {{KESTREL_JOINED, 24}, r->joined_ns > 0 ? r->joined_ns : 0, 0, r->number};
+    if (r->ended != KESTREL_OVER) sent = send(link, &joined, sizeof joined, MSG_NOSIGNAL) > 0;
+  }
+  if (sent) return link;
   close(link);
   return -1;
 }
@@ -501,7 +512,7 @@ static inline bool kestrel_finish(struct kestrel_feeder *f, bool end_run) {
     bool trusted = end_run || kestrel_steady(f, on); // the next process could not go back behind an ID or time that has jumped
     kestrel_release(f, on, end_run ? INT64_MAX : -1);
     kestrel_settle(f, on, trusted ? UINT64_MAX : 0, trusted ? INT64_MAX : 0);
-    kestrel_mark_written(f, on);
+    kestrel_mark_all(f, on);
     on->due_ns = on->marked_ns, on->ends = end_run && on->marked_ns >= 0;
   }
   uint64_t least = UINT64_MAX;
