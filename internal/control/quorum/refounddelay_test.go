@@ -12,6 +12,7 @@ import (
 
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // scriptedPeers answers for each member with its report, after its delay.
@@ -25,7 +26,7 @@ func (p scriptedPeers) RoundTrip(r *http.Request) (*http.Response, error) {
 	select {
 	case <-r.Context().Done():
 		return nil, r.Context().Err()
-	case <-time.After(peer.delay):
+	case <-pace.After(peer.delay):
 	}
 	body, err := json.Marshal(peer.report)
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(string(body)))}, err

@@ -8,8 +8,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -167,9 +169,15 @@ func (d *destinations) shown(blocks []model.Block) {
 	}
 }
 
-// askedToFree takes a mover's request. Each destination must have the stores' own bytes of each block.
-func (d *destinations) askedToFree(request userapi.Free) {
-	for number, freed := range request.Blocks {
+// askedToFree takes a mover's request. Each destination must have the stores' own bytes of each block that the ledger would
+// free. It refuses others, as it must a request that was held up until its archive had been replaced.
+func (d *destinations) askedToFree(l *ledger.Ledger, request userapi.Free, now time.Time) {
+	for _, number := range slices.Sorted(maps.Keys(request.Blocks)) {
+		freed, alone := request.Blocks[number], request
+		alone.Blocks = map[uint64]model.Freed{number: freed}
+		if _, refusal := l.CheckFree(alone, now); refusal != nil {
+			continue
+		}
 		name := destination.FileName(freed.Segment)
 		for _, m := range d.mounts {
 			if !m.excused[name] && !d.has(m, request.Run, name) {

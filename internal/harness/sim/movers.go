@@ -8,6 +8,7 @@ package sim
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"log/slog"
 	"net"
@@ -56,10 +57,10 @@ func (b *bubble) tick(w *world) {
 	}
 	synctest.Wait()
 	b.mu.Lock()
-	sent := b.toWorld
+	posted := b.toWorld
 	b.toWorld, b.toMovers = nil, nil
 	b.mu.Unlock()
-	for _, do := range sent {
+	for _, do := range posted {
 		do()
 	}
 	w.schedule(w.now+moverTick, nil, func() { b.tick(w) })
@@ -85,7 +86,11 @@ type moverNode struct {
 }
 
 func (d *destinations) startMover(p *process) {
-	n := moverNode{p, d}
+	n, end := moverNode{p, d}, p.endContext
+	p.endContext = func() { // a mover that is ending still touches its files, so the schedule waits for it
+		end()
+		synctest.Wait()
+	}
 	c := mover.Config{
 		Node: p.node, Boot: uint64(p.now), Site: &site.Site{Dir: d.nodesDir},
 		Control: n, Log: slog.New(slog.DiscardHandler),
@@ -111,6 +116,15 @@ func (n moverNode) Write(line []byte) (int, error) {
 	text := string(line[:len(line)-1])
 	n.destinations.bubble.post(func() { n.logf("%s", text) })
 	return len(line), nil
+}
+
+// sent returns a request as it would arrive, sharing no memory with the sender's.
+func sent[Request any](request Request) (arrived Request) {
+	text, err := json.Marshal(request)
+	if err = errors.Join(err, json.Unmarshal(text, &arrived)); err != nil {
+		panic(err)
+	}
+	return arrived
 }
 
 // askAsMover is askDurably for one of a mover's goroutines. The reply shares no memory with the ledger.
@@ -155,12 +169,16 @@ func askAsMover[Reply any](ctx context.Context, n moverNode, do func(*ledger.Led
 // These two are mover.Control.
 
 func (n moverNode) MoverSync(ctx context.Context, report nodeapi.MoverReport) (nodeapi.MoverOrders, error) {
-	return askAsMover(ctx, n, func(l *ledger.Ledger, now time.Time) (nodeapi.MoverOrders, error) { return l.MoverSync(report, now) })
+	report = sent(report)
+	return askAsMover(ctx, n, func(l *ledger.Ledger, now time.Time) (nodeapi.MoverOrders, error) {
+		return l.MoverSync(sent(report), now) // the call may be served twice
+	})
 }
 
 func (n moverNode) Free(ctx context.Context, request userapi.Free) (int, error) {
+	request = sent(request)
 	return askAsMover(ctx, n, func(l *ledger.Ledger, now time.Time) (int, error) {
-		n.destinations.askedToFree(request)
+		n.destinations.askedToFree(l, request, now)
 		return l.Free(n.node.Name(), request, now)
 	})
 }

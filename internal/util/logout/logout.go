@@ -8,6 +8,8 @@ import (
 	"os"
 	"sync"
 	"time"
+
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
@@ -67,7 +69,7 @@ func (w *writer) await() {
 	}
 	select {
 	case <-drained:
-	case <-time.After(left):
+	case <-pace.After(left):
 	}
 }
 

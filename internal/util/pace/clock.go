@@ -41,7 +41,7 @@ func (system) AfterFunc(ctx context.Context, f func()) func() bool { return cont
 func (system) Wait(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
 	select {
 	case <-ctx.Done():
-	case <-time.After(d):
+	case <-After(d):
 	case <-wake:
 	}
 	return ctx.Err() == nil

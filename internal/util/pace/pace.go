@@ -9,6 +9,21 @@ import (
 // Sleep waits for d, and reports whether ctx is still alive.
 func Sleep(ctx context.Context, d time.Duration) bool { return system{}.Wait(ctx, d, nil) }
 
+// After is time.After for a wait that may be over already. It then makes no timer, since Go's race detector can crash
+// when a goroutine of a synctest bubble finds its timer already due.
+func After(d time.Duration) <-chan time.Time {
+	if d <= 0 {
+		return over
+	}
+	return time.After(d)
+}
+
+var over = func() chan time.Time {
+	c := make(chan time.Time)
+	close(c)
+	return c
+}()
+
 // epoch is where this process counts its beats from.
 var epoch = time.Now()
 

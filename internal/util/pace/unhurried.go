@@ -39,7 +39,7 @@ func (c *ridingClock) Wait(ctx context.Context, d time.Duration, wake <-chan str
 	c.mu.Unlock()
 	select {
 	case <-ctx.Done():
-	case <-time.After(d):
+	case <-After(d):
 	case <-wake:
 	case <-ride:
 	}
