@@ -33,8 +33,8 @@ restored from a backup. Start every node first; the stores of one rack may be mi
 It returns when runs can be read and started again, and does nothing on a healthy site.
 
 If stores in two racks have lost their disks, or --lose-data goes on without some, then
-confirmed commands and decisions may be lost. The command says so, and the open blocks
-from before it wait for ` + "`kestrel stage2 resume --recovered`.\n\n" + lostForGood,
+confirmed commands and decisions may be lost. The command and an alarm say so, and the open
+blocks from before it wait, until ` + "`kestrel stage2 resume --recovered`.\n\n" + lostForGood,
 		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			control, err := recoveringClient(c, request)
@@ -87,9 +87,9 @@ func recoveringClient(c *connection, request userapi.Recover) (*userapi.Client, 
 }
 
 func noticeLostCommits(cmd *cobra.Command, state userapi.Recovery) {
-	if state.Recovered && state.MayHaveLost {
+	if state.MayHaveLost {
 		notice(cmd, "WARNING: confirmed commands and decisions may be lost, since the stores' disks do not rule out later commits. "+
-			"Check the menu, masks, holds, moves, payloads and flags against `kestrel history`.")
+			"Check the menu, masks, holds, moves, payloads and flags against `kestrel history`, and then give `kestrel stage2 resume --recovered`.")
 	}
 	if len(state.Held) > 0 {
 		notice(cmd, "In runs %v, the open blocks from before the recovery are not decided, and take no payload, until `kestrel stage2 resume --recovered`.", state.Held)
@@ -108,6 +108,8 @@ func describeRecovery(after userapi.Recovery) string {
 	switch {
 	case after.Recovered:
 		return "the ledger is recovered, with " + runs
+	case after.MayHaveLost:
+		return "Nothing more can be recovered: the ledger is as new as any that the stores have, with " + runs
 	case after.Last.Seq > 0:
 		return fmt.Sprintf("Nothing to do: the ledger is current, with %s; %s recovered it at %s", runs, after.Last.Who, after.Last.Time.Local().Format(time.DateTime))
 	}

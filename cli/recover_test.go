@@ -22,3 +22,12 @@ func TestRecoverSaysWhatItHasDoneUnderAnOlderLeaderToo(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoverWarnsOfLostCommitsThatANewLeaderHasFound(t *testing.T) {
+	state := userapi.Recovery{Done: true, MayHaveLost: true}
+	cmd, _, warnings := capturedCommand(t)
+	noticeLostCommits(cmd, state)
+	if said := describeRecovery(state); strings.Contains(said, "Nothing to do") || !strings.Contains(warnings.String(), "may be lost") {
+		t.Errorf("it says %q, and warns %q", said, warnings)
+	}
+}

@@ -21,3 +21,11 @@ func TestARecoverysHoldIsAnnouncedWithTheBuffersRemainingTime(t *testing.T) {
 	r.pass(12, func() { ledger.Buffer.Fill += 0.0001 })
 	r.says(r.last.Alarms[0].Message, "parking stops in")
 }
+
+func TestCommitsThatMayBeLostAreAnnouncedAlthoughNothingIsHeld(t *testing.T) {
+	r := newRig(t)
+	r.ledger.Status.Backlog.MayLackCommits = true
+	r.pass(12, nil)
+	r.shows(takingData, view.Warning, "recovery_hold")
+	r.says(r.last.Alarms[0].Message+r.last.Alarms[0].Action, "may have lost confirmed commands", "kestrel stage2 resume --recovered")
+}

@@ -20,9 +20,9 @@ type Witness struct {
 	Answered  bool
 	Restarted bool // it has answered from another process than the ledger last knew
 	Mirror    mirrorwire.Report
-	// StillUntied means that it has answered from the very disk that the ledger has on record as knowing no ledger. If
+	// StillBlank means that it has answered from the very disk that the ledger has on record as having no mirror. If
 	// that disk is blank, it has lost nothing.
-	StillUntied bool
+	StillBlank bool
 }
 
 // Unheard lists the stores that must answer before the ledger counts as current. If it cannot be ruled out that a later
@@ -34,22 +34,24 @@ type Witness struct {
 // from. If a store has restarted, it may have an old disk, so all the others are given time to answer. On a new site
 // all stores must answer, because a new site looks just like a used one whose only mirror is silent.
 //
-// An entry of the site file at which no store has ever run counts as one that is recorded as silent.
+// An entry of the site file at which no store has ever run counts as one that is recorded as silent. If a store answers
+// there with a blank disk, that disk is new and not lost.
 //
 // A mirror may be of any age, so for a ledger that comes from one, no record of silence excuses a store.
 func (l *Log) Unheard(witnesses []Witness, fromMirror bool) (missing, blank []int) {
 	doubtful, restarted, mayCall := map[int]bool{}, false, false
 	for _, w := range witnesses {
+		unused := w.NeverCalled && l.At.Era != 0 && !l.New && !fromMirror
 		switch {
 		case w.WrittenOff && !w.RecordedSilent: // written off since the last leader that was current
 			blank, doubtful[w.Rack] = append(blank, w.Store), true
 		case w.WrittenOff || w.Emptied:
 		case w.Answered:
 			restarted = restarted || w.Restarted
-			if w.Mirror.Mark.Era == 0 && w.Mirror.Copy.Era == 0 && !w.StillUntied && (l.At.Era != 0 || l.New) {
+			if w.Mirror.Mark.Era == 0 && w.Mirror.Copy.Era == 0 && !w.StillBlank && !unused && (l.At.Era != 0 || l.New) {
 				blank, doubtful[w.Rack] = append(blank, w.Store), true
 			}
-		case w.NeverCalled && l.At.Era != 0 && !l.New && !w.Live && !fromMirror:
+		case unused && !w.Live:
 		case !w.RecordedSilent || w.Live || fromMirror:
 			missing, doubtful[w.Rack], mayCall = append(missing, w.Store), true, mayCall || w.Live
 		}

@@ -152,3 +152,26 @@ func TestAStoreThatDiesJustAsAnotherIsWrittenOffNeedsNoPerson(t *testing.T) {
 	}
 	r.wantAllClear(true, "5 s after the second disk went missing")
 }
+
+func TestADeadStoresOfferEndsOnceARivalHasWon(t *testing.T) {
+	r := newRig(t, 2)
+	r.writeOffAfter(10 * time.Second)
+	r.cut(1, false)
+	for _, d := range r.disks {
+		d.failing = true
+	}
+	r.park(span(0, 40), 3)
+	r.pass(time.Second)
+	r.silence(3)
+	for _, d := range r.disks {
+		d.failing = false
+	}
+	if r.pass(time.Minute); r.Status(r.clock).Backlog.Offers != 1 {
+		t.Fatal("the offer has ended while it could still win")
+	}
+	r.park(span(0, blockIDs), 1, 2)
+	if r.pass(time.Minute); r.Status(r.clock).Backlog.Offers != 0 {
+		t.Error("the offer is still open")
+	}
+	r.wantWrittenOff("after the rival has won", 3)
+}

@@ -159,6 +159,7 @@ func (l *Ledger) Tick(now time.Time) {
 	}
 	l.commits.Tick(now)
 	l.claims.SettleProvisional()
+	l.claims.SettleAbandoned()
 	l.claims.EndDoubts()
 	l.claims.EndWaitsForFeeders()
 	l.claims.ResumeDeferred()

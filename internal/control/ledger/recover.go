@@ -127,8 +127,8 @@ func (r *recovery) describe() userapi.Recovery {
 			state.Last = change
 			break
 		}
-		state.MayHaveLost = state.MayHaveLost || change.Action == bulletin.LostCommitsAction
 	}
+	state.MayHaveLost = r.history.MayLackCommits()
 	return state
 }
 

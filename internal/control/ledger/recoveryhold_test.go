@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -210,7 +209,7 @@ func TestADiskThatNeverKnewTheLedgerIsNoLostDisk(t *testing.T) {
 }
 
 // The store went down after it had learnt the ledger's ID, and before any commit had reached its disk.
-func TestOpenBugAStoreThatNeverHadAMirrorCountsAsEmptied(t *testing.T) {
+func TestAStoreThatNeverHadAMirrorIsNoLostDisk(t *testing.T) {
 	r := newRig(t, 2)
 	r.cut(1, true)
 	r.park(span(0, blockIDs), 0, 1)
@@ -221,5 +220,7 @@ func TestOpenBugAStoreThatNeverHadAMirrorCountsAsEmptied(t *testing.T) {
 	young.silent = true
 	r.pass(5 * time.Second)
 	young.silent = false
-	openbug.Expect(t, len(r.loseDisks(0).Held) > 0, "a recovery holds stage two although only one rack is lost")
+	if state := r.loseDisks(0); state.MayHaveLost || len(state.Held) > 0 {
+		t.Errorf("only one rack is lost, and the recovery says %+v", state)
+	}
 }

@@ -50,6 +50,7 @@ func (qu *queries) backlog(now time.Time) model.Backlog {
 	b := model.Backlog{Held: qu.Head.Held, Offers: len(qu.segments.Offers), Segments: qu.segments.Unjudged + qu.pages.Count, Leases: len(qu.leases.ByNumber), Awaited: qu.allClear.Awaited()}
 	b.Pages, b.HeldByRecovery = len(qu.pages.List), qu.fills.RunsHeldByRecovery()
 	b.HeldForFeeders = qu.heldForFeeders()
+	b.MayLackCommits = qu.gates.History.MayLackCommits()
 	qu.leases.Describe(&b)
 	for _, r := range qu.fills.Runs {
 		b.OpenBlocks += r.OpenBlocks()

@@ -116,6 +116,7 @@ func (sy *storeSync) StoreSync(sync nodeapi.StoreSync, now time.Time) (nodeapi.S
 	}
 	st.Seq, st.Room = sync.Seq, sync.Room
 	sy.presence.Hear(st)
+	sy.presence.NoteMirror(st, sync.Mirror)
 	if orders, held := sy.recovery.readReturned(st, sync); held {
 		return nodeapi.StoreOrders{Held: true, Mirror: orders}, nil
 	}

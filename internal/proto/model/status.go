@@ -190,6 +190,9 @@ type Backlog struct {
 	HeldForFeeders []HeldEvents `json:"held_for_feeders,omitempty"`
 	// HeldByRecovery lists the runs with blocks that wait for an operator, since a recovery may have lost commits.
 	HeldByRecovery []ids.Run `json:"held_by_recovery,omitempty"`
+	// MayLackCommits means that confirmed commands and decisions may have been lost with the stores' disks, and that no
+	// operator has checked for them since.
+	MayLackCommits bool `json:"may_lack_commits,omitempty"`
 	// Awaited names silent or stalled stores that may have the only result on events which a readout
 	// no longer has. Their blocks stay open until these return, or are recorded absent.
 	Awaited []string `json:"awaited_stores,omitempty"`

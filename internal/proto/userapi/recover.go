@@ -38,7 +38,8 @@ type Recovery struct {
 	// Recovered means that this command has had the ledger rebuilt, or go on without some stores. Control can tell only if
 	// all the command's calls have the same Kestrel-Command header.
 	Recovered bool `json:"recovered,omitempty"`
-	// MayHaveLost means that the last recovery may lack commands and decisions that had been confirmed.
+	// MayHaveLost means that the ledger may lack commands and decisions that had been confirmed, and that no operator has
+	// checked for them since.
 	MayHaveLost bool `json:"may_have_lost,omitempty"`
 	// Held lists the runs with blocks that wait for an operator because of such a recovery.
 	Held []ids.Run `json:"held,omitempty"`

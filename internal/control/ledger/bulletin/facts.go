@@ -116,8 +116,31 @@ const (
 	LostCommitsAction = "commits may be lost"
 	HoldAction        = "recovery hold"
 	HoldEndAction     = "recovery hold ended"
+	// lostCommitsCheckedAction stands in for HoldEndAction if there was no block to hold.
+	lostCommitsCheckedAction = "lost commits checked"
 )
 
 func (hi *History) RecordLostCommits() {
 	hi.Record("ledger", LostCommitsAction, "commands and decisions that were confirmed before this recovery may be missing")
+}
+
+// MayLackCommits reports whether confirmed commits may have been lost since an operator last checked for them.
+func (hi *History) MayLackCommits() bool {
+	for _, change := range hi.Entries[hi.entriesRead:] {
+		switch change.Action {
+		case LostCommitsAction:
+			hi.mayLackCommits = true
+		case HoldEndAction, lostCommitsCheckedAction:
+			hi.mayLackCommits = false
+		}
+	}
+	hi.entriesRead = len(hi.Entries)
+	return hi.mayLackCommits
+}
+
+// RecordLostCommitsChecked records that an operator has checked for lost commits, if some may have been lost.
+func (hi *History) RecordLostCommitsChecked(who string) {
+	if hi.MayLackCommits() {
+		hi.Record(who, lostCommitsCheckedAction, "no block was held")
+	}
 }

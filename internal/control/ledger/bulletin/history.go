@@ -21,6 +21,10 @@ type History struct {
 	Entries  []model.Change
 	Facts    []timeline.Fact // those of the entries that the ledger goes by
 	Commands []Obeyed        // the latest, oldest first
+
+	// mayLackCommits is what the first entriesRead entries say to MayLackCommits.
+	mayLackCommits bool
+	entriesRead    int
 }
 
 func NewHistory(tx *persist.Txn, fills *timeline.Fills, answers *Answers) *History {

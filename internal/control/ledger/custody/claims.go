@@ -151,6 +151,21 @@ func (cl *Claims) Settle(s *tracker.Segment) {
 	}
 }
 
+// SettleAbandoned settles the offers that no store repeats, since all that have them are silent. Such an offer ends once
+// rivals have won its IDs, and so does not keep its stores from being written off.
+func (cl *Claims) SettleAbandoned() {
+	var abandoned []*tracker.Segment
+	for s := range cl.Segments.Offers {
+		if s.ID.Kind == segment.Buffer && !slices.ContainsFunc(s.Copies, tracker.Copy.Usable) {
+			abandoned = append(abandoned, s)
+		}
+	}
+	slices.SortFunc(abandoned, tracker.ByOrder)
+	for _, s := range abandoned {
+		cl.Settle(s)
+	}
+}
+
 // claim lets offered segments win the IDs that are still free.
 func (cl *Claims) claim(offered []*tracker.Segment) {
 	offers := make([]*tracker.Offer, len(offered))

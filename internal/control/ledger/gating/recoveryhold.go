@@ -83,5 +83,6 @@ func (gs *Gates) EndHolds(who string) {
 			gs.History.RecordFact(who, bulletin.HoldEndAction, timeline.Subject{Run: f.Number.FirstRun()}, fmt.Sprintf("the fill of run %d", f.Number))
 		}
 	}
+	gs.History.RecordLostCommitsChecked(who)
 	gs.FollowHolds()
 }

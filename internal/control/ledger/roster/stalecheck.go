@@ -62,9 +62,9 @@ func (sc *StaleCheck) Witnesses(reports map[int]StoreReport) []commitlog.Witness
 		word, answered := reports[st.Node.Index]
 		list[i] = commitlog.Witness{
 			Store: st.Node.Index, Rack: st.Node.Rack, Present: st.Standing == model.Present, WrittenOff: st.Standing == model.Absent,
-			Emptied: st.Emptied, RecordedSilent: st.Silent, NeverCalled: st.Boot == 0,
+			Emptied: st.Emptied, RecordedSilent: st.Silent, NeverCalled: st.Boot == 0 && !word.KnowsLedger(),
 			Live: st.Live, Answered: answered, Restarted: word.Boot != st.Boot, Mirror: word.Report,
-			StillUntied: st.Untied && word.Disk != "" && word.Disk == st.Disk,
+			StillBlank: st.HasNoMirror() && word.Disk != "" && word.Disk == st.Disk,
 		}
 	}
 	return list

@@ -37,6 +37,8 @@ type NodeRecord struct {
 	Unsettled ids.Fill `json:"unsettled,omitempty"`
 	// Untied means that the store's last call lacked the ledger's ID, so another such call does not show that its disk was emptied.
 	Untied bool `json:"untied,omitempty"`
+	// Unmarked means that the store's last call had the ledger's ID, but neither a mirror nor the mark of a safe commit.
+	Unmarked bool `json:"unmarked,omitempty"`
 	// Changed is the fill that was newest when the store last started with an empty or old disk.
 	Changed ids.Fill `json:"changed,omitempty"`
 	// Returned is the fill that was newest when the store was taken back after a write-off. It is cleared once the
@@ -59,6 +61,9 @@ type NodeRecord struct {
 	// Forgotten hides a store that has left the site (upkeep/forget.go).
 	Forgotten bool `json:"forgotten,omitempty"`
 }
+
+// HasNoMirror reports whether the store's disk knew of no commit when it last called.
+func (r *NodeRecord) HasNoMirror() bool { return r.Untied || r.Unmarked }
 
 func NewNodeRecord(node site.Node) NodeRecord {
 	return NodeRecord{Member: membership.Member{Node: node, Standing: model.Present}}

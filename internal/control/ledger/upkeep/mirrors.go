@@ -144,7 +144,7 @@ func (mr *Mirrors) CheckCurrent() {
 // rack whose disks are left, so it is treated as a recovered one is. lostRacks counts the racks in which a blank store
 // has shown no trace of a ledger.
 func (mr *Mirrors) doubtAfterBlankStores(blank []*tracker.Store, lostRacks int) {
-	emptied := func(st *tracker.Store) bool { return st.Boot != 0 && !st.Untied && st.Standing != model.Absent }
+	emptied := func(st *tracker.Store) bool { return st.Boot != 0 && !st.HasNoMirror() && st.Standing != model.Absent }
 	if mr.commits.New || !slices.ContainsFunc(blank, emptied) {
 		return
 	}

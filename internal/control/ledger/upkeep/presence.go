@@ -15,10 +15,12 @@ import (
 	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // Presence follows nodes as they join, restart, fall silent or are written off.
@@ -229,6 +231,15 @@ func (pr *Presence) Greet(st *tracker.Store, boot uint64, tied bool) error {
 	return nil
 }
 
+// NoteMirror records whether a store's disk knows of any commit. Only one that did can be found to have lost its mirror.
+func (pr *Presence) NoteMirror(st *tracker.Store, report mirrorwire.Report) {
+	unmarked := !st.Untied && report.Mark.Era == 0 && report.Copy.Era == 0 && pr.SiteVersion() >= siteversion.Fourth
+	if st.Unmarked != unmarked {
+		st.Unmarked = unmarked
+		pr.members.Save(st.NodeEntry)
+	}
+}
+
 // noteBoot records which process of a store has called. A new one may have an empty or old disk.
 func (pr *Presence) noteBoot(st *tracker.Store, boot uint64, empty bool) {
 	if st.Boot != boot {
@@ -287,7 +298,8 @@ func (pr *Presence) NoticeSilence() {
 			st.Unsealable = true
 			pr.allClear.noteRisk(st)
 		}
-		if pr.commits.Established() && st.Silent == st.Live {
+		presumed := st.Live && !st.Begun // a new leader takes every store for live until it has had time to call
+		if pr.commits.Established() && st.Silent == st.Live && !presumed {
 			st.Silent = !st.Live
 			pr.members.Save(st.NodeEntry)
 		}
