@@ -40,7 +40,8 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 			"Its stage one must be identical, but for lines that are off. Decisions already made keep their version, and the menu in force stays as it is. " +
 			"The move outlasts `menu off` and `menu on`, and ends where a `menu switch` begins.\n\n" +
 			"Stage two's rejections are final, so the move is first tried here for each menu that it reaches, on up to 10,000 events: parked ones, and saved ones too if those are few, also of the fill's earlier runs. " +
-			"It is refused if it would halve what a line saves of them, if neither menu saves any, or if a stream would keep less of each event. " +
+			"It is refused if it would halve what a line saves of them or the rows that their summaries hold, if it would leave a kept column with only zeros or no numbers, " +
+			"if neither menu saves any, or if a stream would keep fewer tables, columns, boards or whole events. " +
 			"If it changes a line that is too rare for the sample to vouch for, it needs --accept-rare. Any other change by a factor of two gets a warning." + menuArgumentHelp,
 		Args: cobra.ExactArgs(1),
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, args []string) error {

@@ -99,16 +99,15 @@ func (m *move) trialOf(ctx context.Context, r part) (*menuTrial, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &menuTrial{move: m, part: r, shift: emptyShift(m.to)}
+	t := &menuTrial{move: m, part: r}
 	if t.before, err = m.menus.ParseStored(was.BaseVersion(), conditions.Sets{}.Before(was.Text)); err != nil {
 		return nil, err
 	}
 	if t.after, _ = m.to.Deciding(t.before); t.after == nil { // control tells the user why
 		return nil, nil
 	}
-	t.shift.From, t.shift.AtRisk = r.deciding, menu.MayNarrow(t.before, t.after)
-	t.shift.KeepsLess = menu.KeepsLess(t.before, t.after)
-	t.shift.Discards = t.shift.discards()
+	t.shift = newShift(t.before, t.after)
+	t.shift.From = r.deciding
 	return t, nil
 }
 
@@ -200,14 +199,14 @@ func (t *menuTrial) judge(ctx context.Context, recorded judge.Case) error {
 		c.Menu = m.WithPayloads(recorded.Menu.Payloads.Completed(m.Conditions, t.payloads, 2))
 		return c
 	}
-	verdicts, err := t.replayer.Replay(ctx, []judge.Case{under(t.before), under(t.after)})
+	judged, err := t.replayer.JudgeAll(ctx, []judge.Case{under(t.before), under(t.after)})
 	if err != nil {
 		return err
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.shift.Events++
-	was, is := verdicts[0], verdicts[1]
+	was, is := judged[0], judged[1]
 	t.shift.Saved.add(!was.Fired.Empty(), !is.Fired.Empty())
 	t.shift.Debug.add(was.Reason == parcel.Debug, is.Reason == parcel.Debug)
 	for line := range was.Fired.Union(is.Fired).All() {
@@ -216,5 +215,5 @@ func (t *menuTrial) judge(ctx context.Context, recorded judge.Case) error {
 	if t.shift.failing() {
 		return errFailing
 	}
-	return nil
+	return t.shift.addSummaries(was, is)
 }

@@ -16,6 +16,7 @@ import (
 const grossFactor, grossSigmas = 2, 3
 
 // Yield counts a sample's events that are selected only before a move of the backlog, only after it, and both times.
+// It counts the rows and values of summaries in the same way.
 type Yield struct {
 	Of     string `json:"of"`
 	Lost   int    `json:"lost"`
@@ -32,6 +33,12 @@ func (y *Yield) add(before, after bool) {
 	case after:
 		y.Gained++
 	}
+}
+
+func (y *Yield) addCounts(before, after int) {
+	y.Kept += min(before, after)
+	y.Lost += max(before-after, 0)
+	y.Gained += max(after-before, 0)
 }
 
 func (y Yield) change() int { return max(y.Lost-y.Gained, y.Gained-y.Lost) }
@@ -54,6 +61,7 @@ type Shift struct {
 	Events       int
 	Saved, Debug Yield
 	Lines        []Yield
+	Tables       []KeptTable
 	// Discards means that a yield falls grossly in the sample, or that its events go to debug instead.
 	Discards bool
 	// KeepsLess says which stream would keep less of each event, if any would. That discards too, and needs no sample.
@@ -62,28 +70,47 @@ type Shift struct {
 	AtRisk parcel.Set
 }
 
-func emptyShift(to *menu.Menu) Shift {
-	s := Shift{Saved: Yield{Of: allStreams}, Debug: Yield{Of: "debug"}}
+// newShift has what can be said of a move without a sample.
+func newShift(from, to *menu.Menu) Shift {
+	s := Shift{
+		Saved: Yield{Of: allStreams}, Debug: Yield{Of: "debug"}, Tables: keptTables(from, to),
+		AtRisk: menu.MayNarrow(from, to), KeepsLess: menu.KeepsLess(from, to),
+	}
 	for _, l := range to.Lines {
 		s.Lines = append(s.Lines, Yield{Of: "line " + l.Name})
 	}
+	s.Discards = s.discards()
 	return s
 }
 
+// yields lists all that the move must not make fall.
+func (s Shift) yields() []Yield {
+	yields := append([]Yield{s.Saved}, s.Lines...)
+	for _, t := range s.Tables {
+		yields = append(yields, t.yields()...)
+	}
+	return yields
+}
+
 func (s Shift) discards() bool {
-	return s.KeepsLess != "" || s.failing() || slices.ContainsFunc(append([]Yield{s.Saved}, s.Lines...), func(y Yield) bool { return y.gross() && y.Lost > y.Gained })
+	return s.KeepsLess != "" || s.failing() || slices.ContainsFunc(s.yields(), func(y Yield) bool { return y.gross() && y.Lost > y.Gained })
 }
 
 // Blind means that neither menu saves any of the sample, which would look just the same if the new menu rejected every event.
 func (s Shift) Blind() bool { return s.Saved.Kept+s.Saved.Lost+s.Saved.Gained == 0 }
 
 // Rare describes the lines at risk of which the sample keeps no more than half, if only because it has none of their
-// events. It is empty if there are none.
+// events, and the tables of theirs of which it keeps no more than half. It is empty if there are none.
 func (s Shift) Rare() string {
 	var rare []Yield
 	for line := range s.AtRisk.All() {
 		if y := s.Lines[line]; y.halves() {
 			rare = append(rare, y)
+		}
+	}
+	for _, t := range s.Tables {
+		if s.AtRisk.Has(t.Line) {
+			rare = append(rare, slices.DeleteFunc(t.yields(), func(y Yield) bool { return y.Lost == 0 || !y.halves() })...)
 		}
 	}
 	return describeYields(rare)
@@ -93,7 +120,7 @@ func (s Shift) failing() bool { return s.Debug.gross() && s.Debug.Gained > s.Deb
 
 // Gross describes the yields that the move changes grossly, most changed first. It is empty if there are none.
 func (s Shift) Gross() string {
-	return describeYields(slices.DeleteFunc(append([]Yield{s.Saved, s.Debug}, s.Lines...), func(y Yield) bool { return !y.gross() }))
+	return describeYields(slices.DeleteFunc(slices.Insert(s.yields(), 1, s.Debug), func(y Yield) bool { return !y.gross() }))
 }
 
 func describeYields(yields []Yield) string {

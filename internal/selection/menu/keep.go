@@ -168,15 +168,14 @@ func (m *Menu) FitsBlocks(events float64) error {
 func KeepsLess(from, to *Menu) string {
 	for i, s := range to.Streams {
 		was, is := from.Streams[i].Keep, s.Keep
-		if is == nil || is.WholeOneIn == 1 {
+		if s.savesAllWhole() {
 			continue
 		} else if was == nil {
 			return fmt.Sprintf("stream %s would keep summaries in place of whole events", s.Name)
 		}
-		kept := to.TableNames(is.Tables)
-		switch dropped := slices.DeleteFunc(from.TableNames(was.Tables), func(name string) bool { return slices.Contains(kept, name) }); {
+		switch dropped := droppedFrom(from, to, i); {
 		case len(dropped) > 0:
-			return fmt.Sprintf("stream %s would no longer keep %s", s.Name, strings.Join(dropped, ", "))
+			return fmt.Sprintf("stream %s would no longer keep %s", s.Name, strings.Join(dropped, ", or "))
 		case !was.Boards.Minus(is.Boards).Empty():
 			return fmt.Sprintf("stream %s would no longer keep boards %s", s.Name, was.Boards.Minus(is.Boards).Ranges())
 		case was.WholeOneIn > 0 && (is.WholeOneIn == 0 || is.WholeOneIn > was.WholeOneIn):
@@ -184,6 +183,32 @@ func KeepsLess(from, to *Menu) string {
 		}
 	}
 	return ""
+}
+
+// droppedFrom describes the tables and columns that a stream keeps only under the first of two menus.
+func droppedFrom(from, to *Menu, stream int) (dropped []string) {
+	kept := map[string][]string{}
+	for number := range to.Streams[stream].Keep.Tables.All() {
+		kept[to.KeptTables[number].Name] = to.KeptTables[number].Columns
+	}
+	for number := range from.Streams[stream].Keep.Tables.All() {
+		t := from.KeptTables[number]
+		columns, isKept := kept[t.Name]
+		gone := slices.DeleteFunc(slices.Clone(t.Columns), func(name string) bool { return slices.Contains(columns, name) })
+		if !isKept {
+			dropped = append(dropped, t.Name)
+		} else if len(gone) > 0 {
+			dropped = append(dropped, fmt.Sprintf("the columns %s of %s", strings.Join(gone, ", "), t.Name))
+		}
+	}
+	return dropped
+}
+
+func (s Stream) savesAllWhole() bool { return s.Keep == nil || s.Keep.WholeOneIn == 1 }
+
+// Summarising returns those of a line's streams that keep only a summary of some events.
+func (m *Menu) Summarising(l Line) parcel.Set {
+	return parcel.SetOf(slices.DeleteFunc(slices.Clone(l.Streams), func(s int) bool { return m.Streams[s].savesAllWhole() })...)
 }
 
 // Kept returns all the tables and boards that some streams keep in their summaries.

@@ -7,9 +7,9 @@ import (
 	"valmont.example/kestrel/internal/selection/boundary"
 )
 
-// MayNarrow returns the lines whose stage two might reject an event under the second menu that it selects under the first.
-// Such a line has a requirement that is new, or whose algorithms have other code or constants. Both menus must have the
-// same stage one.
+// MayNarrow returns the lines whose stage two might reject an event under the second menu that it selects under the first,
+// or keep less of it. Such a line has a requirement that is new, or the algorithm of a requirement or of a table that its
+// summaries keep has other code or constants. Both menus must have the same stage one.
 func MayNarrow(from, to *Menu) parcel.Set {
 	before, after := from.stageTwoKeys(), to.stageTwoKeys()
 	changed := func(algorithm string) bool {
@@ -21,7 +21,8 @@ func MayNarrow(from, to *Menu) parcel.Set {
 			same := func(old Requirement) bool { return old.String() == r.String() }
 			return !slices.ContainsFunc(from.Lines[i].Stage2, same) || slices.ContainsFunc(r.Algorithms(), changed)
 		}
-		if !l.Off && slices.ContainsFunc(l.Stage2, isNew) {
+		kept, _ := from.Kept(to.Summarising(l))
+		if !l.Off && (slices.ContainsFunc(l.Stage2, isNew) || slices.ContainsFunc(from.TableNames(kept), changed)) {
 			lines = append(lines, i)
 		}
 	}
