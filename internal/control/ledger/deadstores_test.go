@@ -170,7 +170,7 @@ func TestADeadStoresOfferEndsOnceARivalHasWon(t *testing.T) {
 		t.Fatal("the offer has ended while it could still win")
 	}
 	r.park(span(0, blockIDs), 1, 2)
-	if r.pass(time.Minute); r.Status(r.clock).Backlog.Offers != 0 {
+	if r.withFarm(time.Minute, 0); r.Status(r.clock).Backlog.Offers != 0 {
 		t.Error("the offer is still open")
 	}
 	r.wantWrittenOff("after the rival has won", 3)
