@@ -1,0 +1,19 @@
+# A new store counted as a lost disk
+
+**Found by** the tester of the operator's tools.
+
+**How it showed.** A stopped site got a seventh store, and at its next start one old store in another rack stayed down. No run could be read, no fill started, and users' commands were refused. If the old store came up with an empty disk instead, control held the backlog and skipped the runs' numbers.
+
+**Cause.** A new leader may do without one rack, since a safe commit is in two. It took every store that answered with a blank disk for a rack that had lost its mirror, even at an entry of the site file where no store had ever run. A silent store at that entry was excused, so switching the new machine on was what stopped the site.
+
+**Fix.** Only a store that may have held a mirror casts doubt.
+
+- An entry where no store has run is excused alike, whether it is silent or answers with a blank disk. One that answers with any trace of a ledger is not, and shows a backup to be old as before.
+- From site version 4 on, the ledger records that a store's disk has the ledger's ID but no mark yet. If that very disk answers so again, it has lost nothing. That ends the needless hold after a store had been down since the site's first seconds.
+- A new leader takes every store for live at first, and used to save that. A site that stopped just after an election then forgot that a store was dead, and waited for it at the next start. The record now changes only when the store has called.
+
+**What stays.** A ledger that is read from a mirror may be of any age, so `recover` still takes a blank store at a new entry for a lost one. And one case cannot be told from the tester's: control comes back from a backup that is older than the new store, that store and another rack have lost their disks, and every store that is left has been down since the backup. That is the loss of control and two racks. It already went unnoticed if the new store stayed silent.
+
+**Tests.** `TestAStoreThatIsAddedBesideOneFaultCastsNoDoubt`, `TestAStoreThatNeverHadAMirrorIsNoLostDisk` and `TestADeadStoreStaysExcusedIfTheSiteStopsJustAfterAnElection` fail without the change. `TestAStoreThatWasAddedAfterABackupStillShowsItToBeOld` guards the other side.
+
+**Cost.** A store's record has one more field, which changes twice in the life of a disk.
