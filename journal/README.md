@@ -224,11 +224,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-cut-indented-too-far.md](bugs/a-cut-indented-too-far.md): A cut that was indented too far meant something else.
 - [a-cut-went-unseen-on-a-large-site.md](bugs/a-cut-went-unseen-on-a-large-site.md): With 24 stores or more, a fill started although the farm reached none.
 - [a-dead-disk-counted-as-a-copy.md](bugs/a-dead-disk-counted-as-a-copy.md): A disk that only returned errors counted as a copy.
+- [a-dead-stores-offer-never-ended.md](bugs/a-dead-stores-offer-never-ended.md): A dead store's offer never ended.
 - [a-deep-backlog-on-one-copy.md](bugs/a-deep-backlog-on-one-copy.md): A deep backlog stayed on one copy.
 - [a-deep-menu-kills-each-leader.md](bugs/a-deep-menu-kills-each-leader.md): A deeply nested menu killed each leader in turn.
 - [a-dispatcher-that-lacked-one-link-kept-the-duty.md](bugs/a-dispatcher-that-lacked-one-link-kept-the-duty.md): A dispatcher that lacked one link kept the duty.
 - [a-doubt-ends-at-a-stores-silence.md](bugs/a-doubt-ends-at-a-stores-silence.md): A doubt ended where a store fell silent, although the farm went on writing to it.
 - [a-drill-failed-on-a-starved-machine.md](bugs/a-drill-failed-on-a-starved-machine.md): A drill failed on a starved machine.
+- [a-drivers-last-events-had-no-mark.md](bugs/a-drivers-last-events-had-no-mark.md): A driver's last events had no mark.
 - [a-drivers-outage-looks-sound.md](bugs/a-drivers-outage-looks-sound.md): The blocks of a driver's outage were empty and good.
 - [a-false-all-clear.md](bugs/a-false-all-clear.md): `under_replicated` ended while copies were still missing.
 - [a-far-too-short-farm-never-parks.md](bugs/a-far-too-short-farm-never-parks.md): A farm that was far too short never parked.
@@ -239,6 +241,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
 - [a-forced-stop-ended-readouts-apart.md](bugs/a-forced-stop-ended-readouts-apart.md): A forced stop ended the readouts at different IDs.
 - [a-large-event-brought-advice-to-add-nodes.md](bugs/a-large-event-brought-advice-to-add-nodes.md): An event that was too large brought advice to add nodes.
+- [a-move-emptied-summaries.md](bugs/a-move-emptied-summaries.md): A move emptied summaries without `--force`.
+- [a-new-store-counted-as-a-lost-disk.md](bugs/a-new-store-counted-as-a-lost-disk.md): A new store counted as a lost disk.
 - [a-race-in-etcd.md](bugs/a-race-in-etcd.md): A harmless data race inside etcd failed a test.
 - [a-removed-rule-still-deleted-freed-events.md](bugs/a-removed-rule-still-deleted-freed-events.md): A lifecycle rule that had been removed still deleted freed events.
 - [a-replaced-dispatchers-level-stayed.md](bugs/a-replaced-dispatchers-level-stayed.md): A replaced dispatcher's prescale level stayed for ever.
@@ -373,6 +377,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [dead-time-overtaken-by-a-late-result.md](bugs/dead-time-overtaken-by-a-late-result.md): The simulation reported a released event as lost, and was wrong.
 - [destroyed-stays-destroyed.md](bugs/destroyed-stays-destroyed.md): What was written off stayed destroyed.
 - [disks-are-freed-into-memory.md](bugs/disks-are-freed-into-memory.md): Events were freed from disks into memory.
+- [due-timers-crashed-the-race-detector.md](bugs/due-timers-crashed-the-race-detector.md): Timers that were already due crashed the race detector.
 - [each-menu-was-held-whole.md](bugs/each-menu-was-held-whole.md): Control held each stored menu whole, twice.
 - [excuses-in-the-overload-tests.md](bugs/excuses-in-the-overload-tests.md): What three excuses in the overload tests hid.
 - [feeder-stays-at-a-refused-spare.md](bugs/feeder-stays-at-a-refused-spare.md): A feeder stayed at a spare that stood by.
@@ -393,6 +398,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [leads-on-the-stores.md](bugs/leads-on-the-stores.md): Leads on the stores that could have lost data.
 - [leftovers-of-a-renumbered-node.md](bugs/leftovers-of-a-renumbered-node.md): What a change of numbers left behind.
 - [library-takes-a-wrong-mark.md](bugs/library-takes-a-wrong-mark.md): One wrong mark ended a feeder library's run.
+- [lost-commands-went-unannounced.md](bugs/lost-commands-went-unannounced.md): Lost commands went unannounced.
 - [many-menus-spoil-the-mirror.md](bugs/many-menus-spoil-the-mirror.md): Many menus spoiled every mirror.
 - [marks-without-evidence.md](bugs/marks-without-evidence.md): Marks without evidence gave empty good blocks, and false IDs.
 - [mask-after-a-jump-never-begins.md](bugs/mask-after-a-jump-never-begins.md): A mask just after a jump of the counter never began.
