@@ -46,10 +46,7 @@ func (l *leader) putRelease(c caller, request userapi.NewRelease) (userapi.Relea
 		return userapi.ReleaseReceipt{}, err
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (userapi.ReleaseReceipt, error) {
-		if receipt, err := lg.CheckPut(record.Hash, record.Segments, now); err != nil || len(receipt.Missing) > 0 {
-			return receipt, err
-		}
-		return lg.PutRelease(c.who, record, now)
+		return lg.PutReleaseOnce(c.command, c.who, record, now)
 	})
 }
 

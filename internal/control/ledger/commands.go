@@ -84,19 +84,40 @@ func (l *Ledger) RecoverOnce(token, who string, request userapi.Recover, now tim
 	return state, err
 }
 
-var errStillFreeing = errors.New("the blocks still take up room")
+var errUnfinished = errors.New("the command must be called again")
+
+// onceFinished is Once for a command that is called until its reply says that it has finished. Only that reply is remembered.
+func onceFinished[Reply any](l *Ledger, token string, act func() (Reply, error), finished func(Reply) bool) (Reply, error) {
+	reply, err := Once(l, token, func() (Reply, error) {
+		reply, err := act()
+		if err == nil && !finished(reply) {
+			err = errUnfinished
+		}
+		return reply, err
+	})
+	if errors.Is(err, errUnfinished) {
+		err = nil
+	}
+	return reply, err
+}
+
+// PutReleaseOnce is CheckPut and PutRelease, which count as obeyed once the release is stored. A repeat must not take the
+// name back from a later release.
+func (l *Ledger) PutReleaseOnce(token, who string, release model.Release, now time.Time) (userapi.ReleaseReceipt, error) {
+	return onceFinished(l, token, func() (userapi.ReleaseReceipt, error) {
+		if receipt, err := l.CheckPut(release.Hash, release.Segments, now); err != nil || len(receipt.Missing) > 0 {
+			return receipt, err
+		}
+		return l.PutRelease(who, release, now)
+	}, func(receipt userapi.ReleaseReceipt) bool { return receipt.Stored != nil })
+}
 
 // FreeOnce is Free, which counts as obeyed once no block waits. A repeat must not undo a later move of the blocks.
 func (l *Ledger) FreeOnce(token, who string, request userapi.Free, now time.Time) (waiting int, err error) {
-	_, err = Once(l, token, func() (_ rpc.None, err error) {
-		if waiting, err = l.Free(who, request, now); waiting > 0 {
-			err = errStillFreeing
-		}
+	_, err = onceFinished(l, token, func() (_ rpc.None, err error) {
+		waiting, err = l.Free(who, request, now)
 		return rpc.None{}, err
-	})
-	if errors.Is(err, errStillFreeing) {
-		err = nil
-	}
+	}, func(rpc.None) bool { return waiting == 0 })
 	return waiting, err
 }
 

@@ -220,3 +220,26 @@ func TestAReleaseGetsAsManyCopiesAsAnArchive(t *testing.T) {
 	r.wantThreeRacks(modelSegment)
 	r.wantThreeRacks(later)
 }
+
+func TestARepeatedPutTakesNoNameBackFromALaterRelease(t *testing.T) {
+	r := newRig(t, 1)
+	put := func(token, digit string) (receipt userapi.ReleaseReceipt) {
+		for range 50 {
+			receipt, _ = r.PutReleaseOnce(token, "op", releaseOf("week1", digit, codeSegment), r.clock)
+			if r.pass(TickPeriod); receipt.Stored != nil {
+				break
+			}
+		}
+		return receipt
+	}
+	if receipt := put("first", "a"); len(receipt.Missing) == 0 {
+		t.Fatalf("with nothing on the stores, the receipt is %+v", receipt)
+	}
+	r.write(codeSegment, nil, 0, 1)
+	first, second := put("first", "a"), put("second", "b")
+	r.elect()
+	repeat := put("first", "a")
+	if named, err := r.Release("week1"); err != nil || named.Hash != second.Stored.Hash || repeat.Stored.Hash != first.Stored.Hash {
+		t.Errorf("the repeat gives %+v, and the name is that of %+v, %v", repeat.Stored, named, err)
+	}
+}
