@@ -59,7 +59,8 @@ func (s *Store) until(period time.Duration) time.Duration {
 func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	asked, request := s.Clock.Now(), s.syncState.Request()
 	request.Node, request.Boot, request.Ledger, request.Room = s.Node, s.Boot, s.ledger(), s.files.Room()
-	request.Disk, request.OnRoot, request.Place, request.DoubtfulNote = s.Disk, s.OnRoot, s.Where, s.DoubtfulNote
+	request.Disk, request.OnRoot = s.Disk, s.OnRoot
+	request.Place, request.DoubtfulNote, request.LeavesNoNote = s.Where, s.DoubtfulNote, s.LeavesNoNote
 	if s.ledger() == "" {
 		request.Elsewhere = s.Elsewhere
 	}
@@ -80,7 +81,7 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 	defer s.health.writes.begin()()
 	if s.syncState.Apply(request, orders); !orders.Held {
 		s.renewOrders(asked)
-		if s.probationEnds.Swap(nil) != nil && s.Accepted != nil {
+		if s.onProbation.Swap(false) && s.Accepted != nil {
 			s.Accepted()
 		}
 	}
@@ -90,8 +91,7 @@ func (s *Store) syncOnce(ctx context.Context) (urgent bool, _ error) {
 
 // beginsNoSegment reports whether the store is retired, or is on probation.
 func (s *Store) beginsNoSegment() bool {
-	ends := s.probationEnds.Load()
-	return s.syncState.Retired() || ends != nil && s.Clock.Now().Before(*ends)
+	return s.syncState.Retired() || s.onProbation.Load()
 }
 
 // ledger is the ID of the ledger that the disk belongs to, if any.

@@ -71,9 +71,9 @@ type Store struct {
 	// the disk's queue short for the live writes.
 	diskReads, repairReads, userReads chan struct{}
 
-	ledgerID      atomic.Pointer[string]
-	probationEnds atomic.Pointer[time.Time] // nil once the ledger has accepted the store
-	ordersLapse   atomic.Pointer[time.Time] // see orderLife
+	ledgerID    atomic.Pointer[string]
+	onProbation atomic.Bool               // until the ledger has accepted the store
+	ordersLapse atomic.Pointer[time.Time] // see orderLife
 
 	putOff         map[segment.ID]time.Time // since when each deletion has waited, which only deleteDoomed uses
 	pageListsSaved uint64                   // the version on the disk, which only savePageLists uses
@@ -92,9 +92,7 @@ func Open(c Config) (*Store, error) {
 		diskReads: make(chan struct{}, 4), repairReads: make(chan struct{}, copiers), userReads: make(chan struct{}, 16),
 	}
 	s.ScrubPeriod, s.scrubLog = cmp.Or(c.ScrubPeriod, site.DefaultScrubPeriod), newScrubLog(c.Clock.Now())
-	if c.Probation > 0 {
-		s.probationEnds.Store(new(c.Clock.Now().Add(c.Probation)))
-	}
+	s.onProbation.Store(c.Probation)
 	var err error
 	watcher := observer{s.syncState, c.Metrics.Counter("damaged_segments")}
 	if s.files, err = segfiles.Open(segfiles.Config{FS: c.FS, Store: c.Node.Index, BufferBytes: c.BufferBytes, Observer: watcher, Metrics: c.Metrics, Log: c.Log, Clock: c.Clock}); err != nil {

@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"log/slog"
+	"os"
 	"testing"
 	"time"
 
@@ -30,11 +31,7 @@ func (l lateLedger) StoreSync(ctx context.Context, sync nodeapi.StoreSync) (node
 	}
 }
 
-// onProbation starts a store whose ledger is late. takes reports whether the store begins a segment.
-func onProbation(t *testing.T, probation time.Duration, ledger *fakeLedger, up chan struct{}) (takes func() bool) {
-	return placed(t, store.Placement{Probation: probation}, ledger, up)
-}
-
+// placed starts a store whose ledger is late. takes reports whether the store begins a segment.
 func placed(t *testing.T, p store.Placement, ledger *fakeLedger, up chan struct{}) (takes func() bool) {
 	c := storetest.Start(t, 1, ledger.join, func(c *store.Config) { c.Placement, c.Ledger = p, lateLedger{c.Ledger, up} })
 	return func() bool {
@@ -54,7 +51,7 @@ func placed(t *testing.T, p store.Placement, ledger *fakeLedger, up chan struct{
 func TestAStoreThatMayBeAnOldCopyTakesNothingUntilControlAnswers(t *testing.T) {
 	t.Parallel()
 	ledger, up := new(fakeLedger), make(chan struct{})
-	takes := onProbation(t, time.Hour, ledger, up)
+	takes := placed(t, store.Placement{Probation: true}, ledger, up)
 	if takes() {
 		t.Error("it takes a segment before control has answered")
 	}
@@ -64,10 +61,21 @@ func TestAStoreThatMayBeAnOldCopyTakesNothingUntilControlAnswers(t *testing.T) {
 	}
 }
 
-func TestAStoreThatRestartsWhileControlIsDownTakesData(t *testing.T) {
+func TestAStoreThatRestartsWhileControlIsDownTakesDataOnlyIfItCanProveItsDisk(t *testing.T) {
 	t.Parallel()
-	if takes := onProbation(t, time.Nanosecond, new(fakeLedger), nil); !takes() {
-		t.Error("it still waits for control")
+	for credentials, proves := range map[string]bool{t.TempDir(): true, os.DevNull: false} {
+		machine := &site.Site{Dir: t.TempDir(), Credentials: credentials, Nodes: []site.Node{{Role: site.Store, Host: "store", Port: 1}}}
+		place, label := disks.PlaceOf(machine, machine.Nodes[0]), disks.Label{ID: "d15c"}
+		if err := place.Remember(label, true); err != nil {
+			t.Fatal(err)
+		}
+		takes := placed(t, store.Settle(place, label, slog.New(slog.DiscardHandler)), new(fakeLedger), nil)
+		if !proves {
+			time.Sleep(time.Second) // waiting proves nothing
+		}
+		if takes() != proves {
+			t.Errorf("with credentials in %s, it takes data: %v", credentials, !proves)
+		}
 	}
 }
 

@@ -35,3 +35,26 @@ func TestAnOldCopyOfTheSitesFolderIsRefusedWhileItsDiskIsLate(t *testing.T) {
 		}
 	}
 }
+
+func TestADiskOverAnOldFolderIsRefusedUnlessItLeavesANote(t *testing.T) {
+	onDisk := model.StorePlace{Folder: "/srv/k/store-1", Under: model.MountPoint{Path: "/srv/k", Whole: true}}
+	bare := model.StorePlace{Folder: onDisk.Folder}
+	for name, c := range map[string]struct {
+		was                   model.StorePlace
+		leavesNoNote, refused bool
+	}{
+		"it covers the old folder":  {bare, true, true},
+		"it leaves a note":          {bare, false, false},
+		"it has always been there":  {onDisk, true, false},
+		"the old folder is in view": {model.StorePlace{Folder: "/k/store-1"}, true, false},
+	} {
+		r := newRig(t, 1)
+		r.disks[1].next.Place = c.was
+		r.pass(time.Second)
+		r.elect()
+		_, err := r.StoreSync(nodeapi.StoreSync{Node: r.disks[1].node, Place: onDisk, LeavesNoNote: c.leavesNoNote}, r.clock)
+		if refused := err != nil && strings.Contains(err.Error(), "KESTREL_NOTES"); refused != c.refused {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -186,7 +186,38 @@ func TestASiteFolderThatWasCopiedToADiskNeedsANoteOutsideIt(t *testing.T) {
 				t.Errorf("the start gives %v", err)
 			}
 			must(t, os.Remove(p.note))
-			must(t, p.Check(label)) // which is the operator's word that the old folder is gone
+			must(t, p.Check(label)) // and control decides
+		})
+	}
+}
+
+func TestWhichPlacesCanTellAnOldCopy(t *testing.T) {
+	for name, c := range map[string]struct {
+		credentials, mount, root string
+		tells, leavesNoNote      bool
+	}{
+		"the credentials are beside it":       {credentials: "beside", tells: true, leavesNoNote: true},
+		"the credentials are on another disk": {credentials: "outside", tells: true},
+		"the credentials are read-only":       {},
+		"and it is a disk":                    {mount: ".", root: "/", tells: true},
+		"and it is a container's volume":      {mount: ".", root: "/volume"},
+		"and it is a folder of a disk":        {mount: "..", root: "/"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, 1)
+			switch s.Credentials = os.DevNull; c.credentials {
+			case "beside":
+				s.Credentials = t.TempDir()
+			case "outside":
+				s.Credentials = otherFileSystem(t)
+			}
+			if setMounts(t); c.mount != "" {
+				setMounts(t, &mountinfo.Info{Major: 8, Minor: 16, Root: c.root, Mountpoint: filepath.Join(withoutLinks(s.Dir), c.mount)})
+			}
+			p := PlaceOf(s, s.Nodes[0])
+			if use(t, p); p.CanTellOldCopy() != c.tells || p.LeavesNoNote() != c.leavesNoNote {
+				t.Errorf("it can tell: %v; it leaves no note: %v", p.CanTellOldCopy(), p.LeavesNoNote())
+			}
 		})
 	}
 }

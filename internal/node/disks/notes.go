@@ -151,7 +151,7 @@ func (p Place) Check(found Label) error {
 
 // checkMoved refuses a place that has been copied, with its note, to a disk that is mounted over the old folder, unless a
 // second note can be kept outside that disk. If the disk were ever late, the machine would be just as it was before the
-// copy, and would serve the old folder. Now is the only time at which it can tell.
+// copy, and would serve the old folder. Now is the only time at which it can tell. If the note was not copied, control does.
 func (p Place) checkMoved() error {
 	last, _ := readNote(p.note)
 	under := mountPointOf(p.realFolder())
@@ -163,7 +163,7 @@ func (p Place) checkMoved() error {
 		return nil
 	}
 	return fmt.Errorf("%s has moved to the disk at %s, and no note of that can be kept outside the disk, so the old folder would be served if the disk were late. "+
-		"Set KESTREL_NOTES to a writable folder on another file system, or delete the old folder under the mount point and then remove %s", p.Folder, under.Path, p.note)
+		"Set KESTREL_NOTES to a writable folder on another file system", p.Folder, under.Path)
 }
 
 // mountMissing reports whether the mount that a note's place lay under is gone. Without that mount's name, or without the
@@ -220,6 +220,21 @@ func (p Place) Guarded() bool {
 func (p Place) KeepsSecondNote() bool {
 	folder := filepath.Dir(p.secondNote)
 	return durable.MakeDir(folder, 0o750) == nil && unix.Access(folder, unix.W_OK) == nil
+}
+
+// CanTellOldCopy reports whether a place that has passed Check is thereby known to be no old copy under a mount point.
+// Either the real disk's store would have left a second note, or the site's folder is itself a mounted disk.
+func (p Place) CanTellOldCopy() bool {
+	dir, _ := filepath.Abs(p.site.Dir) // empty if the working folder is gone
+	under := mountPointOf(p.realFolder())
+	return p.KeepsSecondNote() || under != nil && under.Whole && under.Path == withoutLinks(dir)
+}
+
+// LeavesNoNote reports whether an old folder under the place's mount would trust itself, since it would find no note of
+// that mount although it could keep one. Call it after Remember.
+func (p Place) LeavesNoNote() bool {
+	_, noted := readNote(p.secondNote)
+	return sameMount(p.Folder, p.note) && (sameMount(p.Folder, p.secondNote) || !noted && p.KeepsSecondNote())
 }
 
 // Remember notes that the place has a disk, and whether it is known to be no old copy. An error concerns the first note,

@@ -60,6 +60,8 @@ type StoreSync struct {
 	// Place is where the store lies. DoubtfulNote is set if the machine's note of that is on the same mount, and is its path.
 	Place        model.StorePlace `json:"place,omitzero"`
 	DoubtfulNote string           `json:"doubtful_note,omitempty"`
+	// LeavesNoNote means that without the store's mount, the machine would have no sign that the mount is missing.
+	LeavesNoNote bool `json:"leaves_no_note,omitempty"`
 	// Vacancy is set if the store's place has no disk. The call then has only Node, Boot and OnRoot besides.
 	Vacancy Vacancy `json:"vacancy,omitempty"`
 	// Elsewhere has the IDs of the disks that the machine last served in its other places. It goes with SeemsNew, and

@@ -10,14 +10,19 @@ import (
 )
 
 // CheckMount refuses a store that calls from the same folder as before, without the mount that the folder lay under.
+// It also refuses a new mount over that folder, if the folder below could take data while the mount is late and control is down.
 func (ms *Members) CheckMount(sync nodeapi.StoreSync) error {
 	st := ms.StoreFor(sync.Node)
-	if st == nil || sync.DoubtfulNote == "" || st.RanAt != sync.Node.DataAddr() {
+	if st == nil || st.RanAt != sync.Node.DataAddr() || st.StorePlace.Folder != sync.Place.Folder {
 		return nil
 	}
-	if was := st.StorePlace; was.Folder == sync.Place.Folder && was.Under.MissingFrom(sync.Place.Under) {
+	switch was, is := st.StorePlace.Under, sync.Place.Under; {
+	case sync.DoubtfulNote != "" && was.MissingFrom(is):
 		return rpc.ErrConflict.With("%s had a disk mounted at %s, and now has a folder without it, which may be an old copy; mount the disk. "+
-			"If you have moved the files off it for good, remove %s and restart the store", sync.Node.Name(), was.Under.Path, sync.DoubtfulNote)
+			"If you have moved the files off it for good, remove %s and restart the store", sync.Node.Name(), was.Path, sync.DoubtfulNote)
+	case sync.LeavesNoNote && is.MissingFrom(was):
+		return rpc.ErrConflict.With("%s has a disk mounted at %s, over its old folder, and keeps no note outside that disk, so the old folder would be served "+
+			"if the disk were late. Set KESTREL_NOTES to a writable folder on another file system, and restart the store", sync.Node.Name(), is.Path)
 	}
 	return nil
 }
