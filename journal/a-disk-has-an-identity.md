@@ -68,7 +68,7 @@ The stores that answer say exactly the same in both. In the second, the silent m
 
 This detail comes from [the manual](../docs/disks.md), which keeps what a user must know.
 
-If the site's `dir` is itself on the disk, the store keeps a second note among the credentials. Control keeps a note too, and raises `node_mismatch` for a store that returns without its mount. That guard fails while control is down. So where the credentials are read-only, or are on the disk too, set `KESTREL_NOTES` to a writable folder on another file system, as the supplied systemd units do. A store raises `store_disk_missing` and waits if it finds that `dir` has been copied to a disk at the same path, and it can keep no note outside that disk. Set the variable and restart it. Or make sure that no old folder lies under the mount point, and then remove the note that the log names. A store that can write no second note waits up to half a second for control before it takes data. If `e605018` or an earlier program was the last to serve its folder, it waits until control has answered.
+If the site's `dir` is itself on the disk, the store keeps a second note among the credentials. Control keeps a note too, and raises `node_mismatch` for a store that returns without its mount. A store that can write no second note [takes no data until control has answered](bugs/an-old-folder-took-data-while-control-was-down.md), and nor does one whose folder `e605018` or an earlier program was the last to serve.
 
 An ordinary folder cannot be unmounted. So if a store without `disks` had its folder on the same file system as `dir`, and finds only that folder emptied when it starts, it formats the folder again. So does a wholly new machine, if the store was and is on the root file system.
 
