@@ -250,6 +250,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-stray-archive-unfiled-volumes-for-ever.md](bugs/a-stray-archive-unfiled-volumes-for-ever.md): A leftover archive was never deleted, and made the ledger write manifests without end.
 - [a-successor-never-tried-whole-events.md](bugs/a-successor-never-tried-whole-events.md): A successor could stay at the top prescale level on a sound site.
 - [a-run-cut-short-showed-no-loss.md](bugs/a-run-cut-short-showed-no-loss.md): A run that ended without its feeders showed a live time of 100%.
+- [an-old-folder-took-data-while-control-was-down.md](bugs/an-old-folder-took-data-while-control-was-down.md): An old folder under a mount point took data while control was down.
 - [an-old-release-came-back.md](bugs/an-old-release-came-back.md): Returning feeders did not fill the dead time at a run's end.
 - [an-unrelated-mount-stopped-the-stores.md](bugs/an-unrelated-mount-stopped-the-stores.md): An unrelated line in the table of mounts or in `/etc/fstab` made stores refuse their disks.
 - [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.

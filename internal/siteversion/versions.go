@@ -119,6 +119,8 @@ var Steps = []Step{
 
 			"proto/model": "A menu has the histograms of its file. The status says whether commits may be lost.",
 
+			"proto/nodeapi": "A store says whether its mount leaves no note on its machine.",
+
 			"proto/rpc": "A client no longer asks a member that has refused it whether it leads.",
 
 			"proto/userapi": "A start, switch or move may bring histograms. An acknowledgement may call a change usual.",
