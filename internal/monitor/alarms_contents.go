@@ -38,6 +38,17 @@ func (c *contents) hear(tallies map[string]telemetry.Tally, boards int) {
 	}
 }
 
+// hearQuiet notes the boards that farm nodes have seen change outside their samples.
+func (c contents) hearQuiet(report nodeapi.SampleReport) {
+	for _, r := range report.Records {
+		for board := range r.Quiet.All() {
+			if board < len(c) {
+				c[board].NoteQuiet()
+			}
+		}
+	}
+}
+
 // stuck lists the boards that are not masked and whose payload has stood still for longer than chance allows.
 func (c contents) stuck(masked parcel.Set) (boards []int) {
 	rule := stuck.RuleFor(c)

@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/farm/fetch"
+	"valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/timing"
@@ -269,7 +270,14 @@ func (a *Attempt) fetchRest() wire.Stage {
 		wanted.Add(ids.One(a.Range.First))
 		wanted.Add(ids.One(a.Range.End - 1))
 	}
+	for i := range a.fetchedEvents().Landmarks() {
+		wanted.Add(ids.One(a.Range.First + uint64(i)))
+	}
 	return a.makeWhole(wanted)
+}
+
+func (a *Attempt) fetchedEvents() tally.Slice {
+	return tally.Slice{First: a.Range.First, Boards: a.Boards(), Data: a.Job.Data, Offsets: a.Job.Offsets}
 }
 
 func (a *Attempt) makeWhole(wanted ids.Set) wire.Stage {

@@ -119,7 +119,7 @@ func (w *work) judge(ctx context.Context) error {
 
 func (w *work) write(ctx context.Context) error {
 	if w.built != nil {
-		w.contents.Sample(w.Metrics, time.Now(), &w.Parcel.Sheet, w.Job.Data, w.Job.Offsets, w.Boards())
+		w.contents.Sample(w.Metrics, time.Now(), &w.Parcel.Sheet, w.fetchedEvents())
 		w.sampleBoards(time.Now())
 	}
 	w.Parcel.Sheet.JudgedBy(program.ID())

@@ -1,12 +1,15 @@
 package tally
 
 import (
+	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
 	"valmont.example/kestrel/event"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -14,13 +17,14 @@ import (
 )
 
 const (
-	// sampleEvery bounds the cost of sampling: forty events of 120 KB a second are 5 MB to read.
+	// sampleEvery is the beam time between a node's samples, however fast a backlog is built. It bounds their cost: forty
+	// events of 120 KB are 5 MB to read for each second of beam.
 	sampleEvery = 25 * time.Millisecond
-	// sampleStep is the unit of nodeapi.BoardSamples.Step.
-	sampleStep = 500 * time.Millisecond
-	// longestJump is by how much the beam time between two samples may differ from the node's own time. A larger difference
-	// means that the node has turned from live events to spilled ones, or back.
-	longestJump = 2 * time.Second
+	// farthest is the most beam time between two events that a node compares. A change vouches only for the time between its
+	// two events, so one across a longer time could hide a standstill.
+	farthest = 250 * time.Millisecond
+	// mostSearched bounds the fragments that one slice's search for the hits of quiet boards looks at.
+	mostSearched = 2048
 )
 
 // Contents finds the boards that send the same payload again and again, such as none or all
@@ -29,69 +33,184 @@ const (
 // It reports each sample twice. The metrics' tallies raise the alarm, which must be prompt. The evidence that Amend gives
 // flags blocks, so it says where in the beam each sample was, and it outlasts an outage of control.
 type Contents struct {
-	mu       sync.Mutex
-	sampled  time.Time
-	beamTime time.Duration
-	at       nodeapi.BoardSamples // the place of the last sample
-	last     []payload            // by board
+	mu     sync.Mutex
+	fill   ids.Fill
+	boards []board
+	// taken remembers the latest stretches of beam that have their sample, since slices come in any order.
+	taken    [64]stretch
+	latest   time.Duration // the beam time of the last sample
 	evidence evidence
 }
 
-type payload struct {
-	seen  bool
-	bytes int
-	sum   uint32
+// board is a board's payload in the last sample that had it.
+type board struct {
+	payload
+	block uint64
+	at    time.Duration
+	// changed means that the node has seen two different payloads in this fill, and changedBy is the earliest beam time by which.
+	changed   bool
+	changedBy time.Duration
 }
 
-// Sample compares one event of a slice with the previous sample, unless that was taken from the same block less than
-// sampleEvery ago. offsets has a row for each event. The event is drawn at random, so that a pattern in the IDs cannot
-// hide a board's data.
-func (c *Contents) Sample(metrics *telemetry.Set, now time.Time, sheet *parcel.Sheet, data []byte, offsets []uint32, boards int) {
-	if len(offsets) < boards || !c.mu.TryLock() {
+func (b *board) hasChangedBy(at time.Duration) bool { return b.changed && b.changedBy <= at }
+
+func (b *board) noteChange(by time.Duration) {
+	if !b.hasChangedBy(by) {
+		b.changed, b.changedBy = true, by
+	}
+}
+
+// payload's zero value stands for no fragment.
+type payload struct {
+	bytes int
+	sum   uint32 // never 0
+}
+
+func payloadOf(bytes []byte) payload {
+	return payload{len(bytes), max(crc32.ChecksumIEEE(bytes), 1)}
+}
+
+// stretch is sampleEvery of a block's beam time. Its sample counts for a second, so that events which are built again
+// are sampled again.
+type stretch struct {
+	block   uint64
+	number  time.Duration
+	expires time.Time
+}
+
+// Sample takes one event from each sampleEvery of a slice's beam time, unless the node has just sampled that stretch. Events are
+// drawn at random, so that a pattern in the IDs cannot hide a board's data.
+func (c *Contents) Sample(metrics *telemetry.Set, now time.Time, sheet *parcel.Sheet, s Slice) {
+	events := s.Len()
+	if events == 0 {
 		return
 	}
+	c.mu.Lock()
 	defer c.mu.Unlock()
-	if now.Sub(c.sampled) < sampleEvery && sheet.Fill == c.at.Fill && sheet.Block <= c.at.Block {
-		return
+	if len(c.boards) != s.Boards || sheet.Fill != c.fill {
+		c.fill, c.boards, c.taken, c.latest = sheet.Fill, make([]board, s.Boards), [64]stretch{}, -time.Hour
 	}
-	events := len(offsets) / boards
-	row := func(n int) *event.Event { return &event.Event{Data: data, Offsets: offsets[n%events*boards:][:boards]} }
-	drawn := rand.N(events)
-	beamTime := time.Duration(row(drawn).BeamTime())
-	at := nodeapi.BoardSamples{Fill: sheet.Fill, Block: sheet.Block, Step: int64(beamTime / sampleStep), Since: sheet.Block, Masked: sheet.Masked}
-	at.SinceStep = at.Step
-	switch jump := beamTime - c.beamTime - now.Sub(c.sampled); {
-	case len(c.last) != boards || at.Fill != c.at.Fill:
-		c.last = make([]payload, boards)
-	case jump.Abs() > longestJump && events > 1: // a change since the last sample would say nothing of this block
-		c.compare(row(drawn + 1))
-	default:
-		at.Since, at.SinceStep = min(c.at.Block, at.Block), min(c.at.Step, at.Step)
+	first, last := s.ends()
+	windows, sampled := min(int(max(last-first, 0)/sampleEvery)+1, events), false
+	for i := range windows {
+		from, to := i*events/windows, (i+1)*events/windows
+		at, landmark := s.time(from), s.landmarkIn(from, to)
+		if !c.take(sheet.Block, at, now) && (landmark < 0 || events == 1) {
+			continue
+		}
+		if (at-c.latest).Abs() > farthest && to-from > 1 { // the slice itself then gives the earlier event of the comparison
+			middle := (from + to) / 2
+			c.sample(metrics, sheet, s, from, middle, landmark)
+			from = middle
+		}
+		c.sample(metrics, sheet, s, from, to, landmark)
+		sampled = true
 	}
-	c.sampled, c.beamTime, c.at = now, beamTime, at
-	unchanged, unseen := c.compare(row(drawn))
+	if sampled {
+		c.search(s)
+	}
+}
+
+// take reports whether the stretch at a beam time still needs its sample, and notes that it no longer does.
+func (c *Contents) take(block uint64, at time.Duration, now time.Time) bool {
+	number := at / sampleEvery
+	s := &c.taken[uint64(number)%uint64(len(c.taken))]
+	if s.block == block && s.number == number && now.Before(s.expires) {
+		return false
+	}
+	*s = stretch{block, number, now.Add(time.Second)}
+	return true
+}
+
+// sample compares one of a slice's events, from and before the given places, with the previous sample. A board that was not
+// fetched for that event is taken from a whole one. If the previous sample was far off and those events have the landmark, control
+// gets the payloads' digests, to compare them with those of other nodes.
+func (c *Contents) sample(metrics *telemetry.Set, sheet *parcel.Sheet, s Slice, from, to, landmark int) {
+	n := from + rand.N(to-from)
+	drawn, whole := s.event(n), s.event(n)
+	if slices.Contains(drawn.Offsets, event.Unfetched) {
+		whole = s.wholeIn(from, to)
+	}
+	c.latest = s.time(n)
+	step := int64(c.latest / nodeapi.SampleStep)
+	one := sample{BoardSamples: nodeapi.BoardSamples{
+		Fill: sheet.Fill, Block: sheet.Block, Step: step, Since: sheet.Block, SinceStep: step, Masked: sheet.Masked,
+		IDs: ids.Range{First: s.First + uint64(from), End: s.First + uint64(to)}, Partly: whole.Offsets == nil,
+	}}
+	unchanged, unseen, hasLandmark, anyFar := map[int]int64{}, map[int]int64{}, from <= landmark && landmark < to, false
+	for number := range c.boards {
+		b, bytes := &c.boards[number], drawn.Payload(number)
+		if drawn.Offsets[number] == event.Unfetched {
+			bytes = whole.Payload(number)
+		}
+		if bytes == nil {
+			unseen[number], one.unseen = 1, append(one.unseen, number)
+			continue
+		}
+		before := *b
+		b.payload, b.block, b.at = payloadOf(bytes), sheet.Block, c.latest
+		switch {
+		case before.sum == 0:
+			unseen[number] = 1
+		case b.payload == before.payload:
+			unchanged[number] = 1
+		default:
+			b.noteChange(max(before.at, b.at))
+		}
+		far := before.sum == 0 || (b.at-before.at).Abs() > farthest
+		if anyFar = anyFar || far; before.sum == 0 || far && !hasLandmark {
+			one.unseen = append(one.unseen, number)
+		} else {
+			one.Since, one.SinceStep = min(one.Since, before.block), min(one.SinceStep, int64(before.at/nodeapi.SampleStep))
+			if b.payload == before.payload {
+				one.unchanged = append(one.unchanged, number)
+			}
+		}
+		if b.payload == before.payload && b.hasChangedBy(b.at) {
+			one.quiet = append(one.quiet, number)
+		}
+	}
+	if anyFar && hasLandmark {
+		one.Digests = c.digests()
+	}
 	metrics.AddTally(model.TallySamples, map[int]int64{0: 1})
 	metrics.AddTally(model.TallyUnchanged, unchanged)
 	metrics.AddTally(model.TallyUnseen, unseen)
-	c.evidence.add(at, unchanged, unseen)
+	c.evidence.add(one)
 }
 
-// compare makes an event the last sample. It returns a count of 1 for each board whose payload is as in the sample before,
-// and for each that has nothing to compare.
-func (c *Contents) compare(e *event.Event) (unchanged, unseen map[int]int64) {
-	unchanged, unseen = map[int]int64{}, map[int]int64{}
-	for board, before := range c.last {
-		bytes := e.Payload(board)
-		if bytes != nil {
-			c.last[board] = payload{true, len(bytes), crc32.ChecksumIEEE(bytes)}
-		}
-		if bytes == nil || !before.seen {
-			unseen[board] = 1
-		} else if c.last[board] == before {
-			unchanged[board] = 1
+// digests lists the checksums of the last sample.
+func (c *Contents) digests() []byte {
+	digests := make([]byte, nodeapi.DigestBytes*len(c.boards))
+	for number, b := range c.boards {
+		if b.at == c.latest {
+			binary.LittleEndian.PutUint32(digests[nodeapi.DigestBytes*number:], b.sum)
 		}
 	}
-	return unchanged, unseen
+	return digests
+}
+
+// search looks through a slice for hits in the boards that have yet to change. No block is good until each board has, and the
+// samples alone could take minutes to show that of a quiet one.
+func (c *Contents) search(s Slice) {
+	var still []int
+	_, last := s.ends()
+	for number, b := range c.boards {
+		if b.sum != 0 && b.at <= last && !b.hasChangedBy(last) {
+			still = append(still, number)
+		}
+	}
+	for n, left := 0, mostSearched; n < s.Len() && left > 0 && len(still) > 0; n++ {
+		e := s.event(n)
+		still = slices.DeleteFunc(still, func(number int) bool {
+			b, bytes := &c.boards[number], e.Payload(number)
+			left -= 1 + len(bytes)/256
+			if bytes != nil && (len(bytes) != b.bytes || payloadOf(bytes) != b.payload) {
+				b.noteChange(last)
+			}
+			return b.hasChangedBy(last)
+		})
+	}
 }
 
 // Amend adds to a heartbeat the samples that control's leader may lack.

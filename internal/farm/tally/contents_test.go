@@ -1,7 +1,9 @@
 package tally
 
 import (
+	"encoding/binary"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -21,11 +23,60 @@ func TestAPayloadThatNeverChangesIsCountedWhateverItsFragmentsTail(t *testing.T)
 		}
 		e, _ := event.Parse(data, 1, id, 4)
 		for range 2 { // the second comes too soon
-			c.Sample(metrics, time.Unix(int64(id), 0), &parcel.Sheet{Fill: 1}, e.Data, e.Offsets, 4)
+			c.Sample(metrics, time.Unix(int64(id), 0), &parcel.Sheet{Fill: 1}, Slice{First: id, Boards: 4, Data: e.Data, Offsets: e.Offsets})
 		}
 	}
 	want := map[string]telemetry.Tally{model.TallySamples: {0, 10}, model.TallyUnchanged: {1, 9, 2, 9}, model.TallyUnseen: {0, 1, 1, 1, 2, 1, 3, 10}}
 	if got := metrics.Report().Tallies; !reflect.DeepEqual(got, want) {
 		t.Errorf("the tallies are %v", got)
+	}
+}
+
+// sliceOf makes events of 480 boards of 250 bytes, which lie a given beam time apart. The first dead boards never change.
+func sliceOf(events, dead int, first, apart time.Duration) Slice {
+	s := Slice{Boards: 480}
+	for id := range uint64(events) {
+		for board := range s.Boards {
+			payload := make([]byte, 250-event.MinFragmentBytes)
+			if board >= dead {
+				binary.LittleEndian.PutUint64(payload, uint64(first)+id)
+			}
+			start := len(s.Data)
+			s.Data = event.AppendFragment(s.Data, uint16(board), 1, id, int64(first+time.Duration(id)*apart), payload)
+			s.Offsets = append(s.Offsets, uint32(start))
+		}
+	}
+	return s
+}
+
+func TestLandmarksComeTenTimesASecondHoweverSlicesAreCut(t *testing.T) {
+	for _, events := range []int{2, 7, 300} {
+		const apart = 2 * time.Millisecond
+		landmarks := 0
+		for first := apart / 2; first < 4200*time.Millisecond; first += time.Duration(events) * apart {
+			landmarks += len(slices.Collect(sliceOf(events, 0, first, apart).Landmarks()))
+		}
+		if landmarks != 41 {
+			t.Errorf("slices of %d events have %d landmarks", events, landmarks)
+		}
+	}
+}
+
+// BenchmarkSample takes a second of beam in each round, of which the node builds 200 slices of 32 events.
+func BenchmarkSample(b *testing.B) {
+	for name, dead := range map[string]int{"live boards": 0, "100 dead boards": 100} {
+		b.Run(name, func(b *testing.B) {
+			var second []Slice
+			for i := range 200 {
+				second = append(second, sliceOf(32, dead, time.Duration(i)*5*time.Millisecond, 10*time.Microsecond))
+			}
+			c, metrics, now := new(Contents), telemetry.NewSet(), time.Unix(0, 0)
+			for b.Loop() {
+				for _, s := range second {
+					now = now.Add(5 * time.Millisecond)
+					c.Sample(metrics, now, &parcel.Sheet{Fill: 1}, s)
+				}
+			}
+		})
 	}
 }

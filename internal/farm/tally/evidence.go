@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -26,9 +28,9 @@ const (
 // evidence keeps a node's samples, by their place in the beam, until control has committed what they show.
 type evidence struct {
 	mu sync.Mutex
-	// open is the record that is being added to, if it has Samples. Its counts are in the two maps until it is closed.
-	open              nodeapi.BoardSamples
-	unchanged, unseen map[int]int64
+	// open is the record that is being added to, if it has Samples. Its counts are in the maps until it is closed.
+	open                     nodeapi.BoardSamples
+	unchanged, unseen, quiet map[int]int64
 
 	records []record
 	first   uint64 // the number of records[0]
@@ -41,23 +43,34 @@ type record struct {
 	sent time.Time // for the first time
 }
 
-// add takes one sample, which at places in the beam.
-func (e *evidence) add(at nodeapi.BoardSamples, unchanged, unseen map[int]int64) {
+// sample is one sampled event. It lists the boards that are to count as Unchanged and Unseen, and those that may be Quiet.
+type sample struct {
+	nodeapi.BoardSamples
+	unchanged, unseen, quiet []int
+}
+
+// add takes one sample. One that has digests gets a record of its own.
+func (e *evidence) add(s sample) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	if o := &e.open; o.Samples == 0 || o.Fill != at.Fill || o.Block != at.Block || o.Step != at.Step || o.Masked != at.Masked {
+	o := &e.open
+	if o.Samples == 0 || o.Fill != s.Fill || o.Block != s.Block || o.Step != s.Step || o.Masked != s.Masked || o.Digests != nil || s.Digests != nil {
 		e.close()
-		e.open, e.unchanged, e.unseen = at, map[int]int64{}, map[int]int64{}
+		e.open, e.unchanged, e.unseen, e.quiet = s.BoardSamples, map[int]int64{}, map[int]int64{}, map[int]int64{}
 	}
-	e.open.Samples++
-	e.open.Since, e.open.SinceStep = min(e.open.Since, at.Since), min(e.open.SinceStep, at.SinceStep)
-	for board := range unchanged {
+	o.Samples++
+	o.Since, o.SinceStep = min(o.Since, s.Since), min(o.SinceStep, s.SinceStep)
+	o.IDs, o.Partly = ids.Of(o.IDs, s.IDs).Span(), o.Partly && s.Partly
+	for _, board := range s.unchanged {
 		e.unchanged[board]++
 	}
-	for board := range unseen {
-		if !at.Masked.Has(board) {
+	for _, board := range s.unseen {
+		if !s.Masked.Has(board) {
 			e.unseen[board]++
 		}
+	}
+	for _, board := range s.quiet {
+		e.quiet[board]++
 	}
 }
 
@@ -65,7 +78,8 @@ func (e *evidence) close() {
 	if e.open.Samples == 0 {
 		return
 	}
-	e.open.Unchanged, e.open.Unseen = tallyOf(e.unchanged), tallyOf(e.unseen)
+	maps.DeleteFunc(e.quiet, func(board int, _ int64) bool { return e.unchanged[board]+e.unseen[board] < e.open.Samples })
+	e.open.Unchanged, e.open.Unseen, e.open.Quiet = tallyOf(e.unchanged), tallyOf(e.unseen), parcel.SetOf(slices.Collect(maps.Keys(e.quiet))...)
 	e.records, e.open = append(e.records, record{BoardSamples: e.open}), nodeapi.BoardSamples{}
 	if len(e.records) > mostRecords {
 		e.records, e.first = e.records[1:], e.first+1

@@ -33,16 +33,24 @@ type rig struct {
 	masked    parcel.Set
 	ratesLost bool // with a leader whose monitor had not stored them
 
+	unfetched   parcel.Set // in all events but the landmarks
+	noLandmarks bool       // they too lack those boards
+	// Each node builds one slice of so many events in each tick, or else the nodes take turns to build one in each period.
+	sliceEvents int
+	period      time.Duration
+
 	beam    time.Duration
 	spilled []time.Duration // slices that wait to be built
 	spills  bool
 	unbuilt []time.Duration // slices that no farm node gets
 	dead    []string        // further farm nodes, which are never heard
-	farm    [2]farmNode
+	farm    []farmNode
 	leader  *stuck.Checker // nil while control is down
 
-	state model.FillToCheck
-	flags model.BoardFlags
+	built  ids.Set
+	gained ids.Range // the blocks that are to be read again
+	state  model.FillToCheck
+	flags  model.BoardFlags
 	// everGood is the blocks that a reader could at any time have taken for good.
 	everGood ids.Set
 }
@@ -58,6 +66,7 @@ type farmNode struct {
 func newRig(t *testing.T, block time.Duration, occupancy ...float64) *rig {
 	r := &rig{T: t, random: rand.New(rand.NewPCG(1, 2)), occupancy: occupancy, faulty: func(int, time.Duration) bool { return false }}
 	r.state, r.flags.Checking = model.FillToCheck{Fill: 1, Boards: len(occupancy), Block: block}, true
+	r.farm, r.sliceEvents = make([]farmNode, 2), 2
 	r.restartFarm()
 	r.elect()
 	return r
@@ -77,31 +86,57 @@ func (r *rig) sticks(board int, from, to time.Duration) {
 
 func (r *rig) now() time.Time { return time.Unix(1_800_000_000, 0).Add(r.beam) }
 
-func (r *rig) build(node int, at time.Duration) {
-	var data []byte
-	var offsets []uint32
-	for range 2 {
+// idAt numbers the events so that each tick has room for two slices.
+func (r *rig) idAt(at time.Duration) uint64 { return uint64(2 * r.sliceEvents * int(at/tick)) }
+
+// build has a node build one slice, from the given place in a tick on.
+func (r *rig) build(node int, at time.Duration, place, events int) {
+	s := tally.Slice{First: r.idAt(at) + uint64(place), Boards: len(r.occupancy)}
+	for n := range events {
+		at := at + tick*time.Duration(place+n)/time.Duration(2*r.sliceEvents)
 		for board, share := range r.occupancy {
 			var payload []byte
 			if r.random.Float64() < share && !r.faulty(board, at) {
 				payload = binary.LittleEndian.AppendUint64(nil, r.random.Uint64())
 			}
 			if r.masked.Has(board) {
-				offsets = append(offsets, event.Absent)
+				s.Offsets = append(s.Offsets, event.Absent)
 				continue
 			}
-			start := len(data)
-			data = event.AppendFragment(data, uint16(board), 1, 0, int64(at), payload)
-			e, _ := event.Parse(data[start:], 1, 0, len(r.occupancy))
-			offsets = append(offsets, uint32(start)+e.Offsets[board])
+			s.Offsets = append(s.Offsets, uint32(len(s.Data)))
+			s.Data = event.AppendFragment(s.Data, uint16(board), 1, 0, int64(at), payload)
 		}
 	}
-	sheet := parcel.Sheet{Fill: 1, Block: uint64(at / r.state.Block), Setting: parcel.Setting{Masked: r.masked}}
-	now := r.now()
-	if at != r.beam { // a spilled slice, between two live ones
-		now = now.Add(tick)
+	landmarks := slices.Collect(s.Landmarks())
+	for board := range r.unfetched.All() {
+		for n := range events {
+			if r.noLandmarks || !slices.Contains(landmarks, n) {
+				s.Offsets[n*s.Boards+board] = event.Unfetched
+			}
+		}
 	}
-	r.farm[node].Sample(nil, now, &sheet, data, offsets, len(r.occupancy))
+	r.built.Add(ids.Range{First: s.First, End: s.First + uint64(events)})
+	r.farm[node].Sample(nil, r.now(), &parcel.Sheet{Fill: 1, Block: uint64(at / r.state.Block), Setting: parcel.Setting{Masked: r.masked}}, s)
+}
+
+func (r *rig) buildOwn(node int, at time.Duration) {
+	r.build(node, at, node*r.sliceEvents, r.sliceEvents)
+}
+
+// buildBacklog builds some blocks at once, each as one slice.
+func (r *rig) buildBacklog(blocks ids.Range) {
+	for block := blocks.First; block < blocks.End; block++ {
+		r.build(int(block)%len(r.farm), time.Duration(block)*r.state.Block, 0, int(r.idAt(r.state.Block)))
+	}
+}
+
+func (r *rig) events(blocks ids.Range) map[uint64]model.BlockEvents {
+	events := map[uint64]model.BlockEvents{}
+	for block := blocks.First; block < blocks.End; block++ {
+		span := ids.Range{First: r.idAt(time.Duration(block) * r.state.Block), End: r.idAt(time.Duration(block+1) * r.state.Block)}
+		events[block] = model.BlockEvents{Range: span, Built: r.built.Within(span)}
+	}
+	return events
 }
 
 // until takes beam up to a beam time. Spilled slices are built in turn with live ones.
@@ -110,13 +145,17 @@ func (r *rig) until(end time.Duration) {
 		for node := range r.farm {
 			switch {
 			case r.state.Last || r.farm[node].idle:
+			case r.period > 0:
+				if r.beam%r.period == 0 && int(r.beam/r.period)%len(r.farm) == node {
+					r.build(node, r.beam, 0, r.sliceEvents)
+				}
 			case r.spills:
 				r.spilled = append(r.spilled, r.beam)
 			case len(r.spilled) > 0 && r.beam/tick%2 == 0:
-				r.build(node, r.spilled[0])
+				r.buildOwn(node, r.spilled[0])
 				r.spilled = r.spilled[1:]
 			case len(r.spilled) == 0 || r.beam/tick%4 == 3:
-				r.build(node, r.beam)
+				r.buildOwn(node, r.beam)
 			}
 		}
 		if r.beam/tick%beatEvery == 0 {
@@ -138,21 +177,35 @@ func (r *rig) beat() {
 		}
 		n.kept = beat.Samples.First - beat.Samples.Oldest
 	}
-	if r.leader == nil || !r.flags.Checking {
+	if r.leader == nil {
 		return
 	}
 	if !r.state.Last {
 		r.state.Built = uint64(slices.Min(slices.Concat([]time.Duration{r.beam}, r.spilled, r.unbuilt)) / r.state.Block)
 	}
-	for _, found := range r.leader.Check([]model.FillToCheck{r.state}, append([]string{"farm-0", "farm-1"}, r.dead...), r.usual, r.now()) {
+	var fills []model.FillToCheck
+	if r.state.Events = r.events(ids.Range{First: r.state.Read, End: r.state.Built}); r.flags.Checking {
+		fills = append(fills, r.state)
+	}
+	if g := r.gained; !g.Empty() {
+		fills = append(fills, model.FillToCheck{
+			BoardCheck: model.BoardCheck{Read: g.First, Checked: g.First, Live: g.First},
+			Fill:       1, Boards: r.state.Boards, Block: r.state.Block, Built: g.End, Events: r.events(g), Last: true, Again: true,
+		})
+	}
+	for _, found := range r.leader.Check(fills, append([]string{"farm-0", "farm-1"}, r.dead...), r.usual, r.now()) {
 		for _, s := range found.Stuck {
 			r.flags = r.flags.With(model.BoardFlag{Boards: s.Boards, Blocks: ids.Of(s.Blocks), Cause: model.StuckBoard})
 		}
-		r.flags.Unwatched.AddSet(found.Unwatched)
-		r.state.BoardCheck, r.flags.Checked, r.flags.Checking = found.BoardCheck, found.Checked, !found.Finished
+		if r.flags.Unwatched.AddSet(found.Unwatched); found.Again {
+			r.gained = ids.Range{}
+		} else {
+			r.state.BoardCheck, r.flags.Checked, r.flags.Checking = found.BoardCheck, found.Checked, !found.Finished
+		}
 	}
 	for block := range r.state.Built {
-		if !r.flags.Unchecked(block) && r.flags.BadIn(block).Empty() {
+		span := ids.Range{First: r.idAt(time.Duration(block) * r.state.Block), End: r.idAt(time.Duration(block+1) * r.state.Block)}
+		if !r.flags.Unchecked(block) && r.flags.BadIn(block).Empty() && !r.gained.Has(block) && r.built.Overlaps(span) {
 			r.everGood.Add(ids.One(block))
 		}
 	}
@@ -240,7 +293,7 @@ func TestAStuckBoardIsFlaggedFromWhenItStuckWhateverHappensToControl(t *testing.
 	}
 }
 
-// The node compares its first event with one from before the board stuck, and so sees a change.
+// The node's previous sample is from before the board stuck.
 func TestAFarmNodeThatComesBackDoesNotMakeAStuckBoardSeemLive(t *testing.T) {
 	for block, want := range map[time.Duration]ids.Range{second: {First: 10, End: 21}, 19 * second: {End: 2}} {
 		r := newRig(t, block, 1, 1, 1, 1)
@@ -332,7 +385,7 @@ func TestBlocksWhoseSamplesAreLostAreNeverGood(t *testing.T) {
 }
 
 func TestASoundSparseDetectorIsNeverFlaggedAndItsBlocksAreSoonGood(t *testing.T) {
-	r := newRig(t, second, slices.Concat(slices.Repeat([]float64{0.05}, 40), slices.Repeat([]float64{0.001}, 10), []float64{0, 0})...)
+	r := newRig(t, second, slices.Concat(slices.Repeat([]float64{0.05}, 40), slices.Repeat([]float64{0.001}, 10))...)
 	for at := 35 * second; at < 300*second; at += 35 * second {
 		if r.until(at); !r.everGood.Covers(ids.Range{End: uint64(at/second) - 10}) {
 			t.Errorf("after %v the good blocks are %v", at, r.everGood)

@@ -1,6 +1,12 @@
 package stuck
 
 import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"slices"
+
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
@@ -11,7 +17,12 @@ type block map[int64]*step
 // step sums up the records of one step. The records are grouped by the earliest event with which they compared.
 type step struct {
 	masked parcel.Set // in all of them
+	quiet  parcel.Set // in any of them
 	groups map[place]*group
+	// watched spans the events among which every board was sampled. unplaced means that an older program did not say which those were.
+	watched  ids.Range
+	unplaced bool
+	digests  []nodeapi.BoardSamples
 }
 
 // place is where in the beam an event was.
@@ -32,8 +43,18 @@ func (b block) with(r nodeapi.BoardSamples) block {
 	if b[r.Step] == nil {
 		b[r.Step] = &step{masked: r.Masked, groups: map[place]*group{}}
 	}
-	s, since := b[r.Step], place{r.Since, r.SinceStep}
-	if s.masked = s.masked.Intersect(r.Masked); s.groups[since] == nil {
+	s := b[r.Step]
+	s.masked, s.quiet, s.unplaced = s.masked.Intersect(r.Masked), s.quiet.Union(r.Quiet), s.unplaced || r.IDs.Empty()
+	if !r.Partly {
+		s.watched = ids.Of(s.watched, r.IDs).Span()
+	}
+	if len(r.Digests) > 0 {
+		s.digests = append(s.digests, nodeapi.BoardSamples{IDs: r.IDs, Digests: r.Digests})
+		slices.SortStableFunc(s.digests, func(a, b nodeapi.BoardSamples) int { return cmp.Compare(a.IDs.First, b.IDs.First) })
+		return b
+	}
+	since := place{r.Since, r.SinceStep}
+	if s.groups[since] == nil {
 		s.groups[since] = &group{unchanged: map[int]int64{}, unseen: map[int]int64{}}
 	}
 	g := s.groups[since]
@@ -50,6 +71,19 @@ func (b block) with(r nodeapi.BoardSamples) block {
 	return b
 }
 
+func (b block) clone() block {
+	copied := block{}
+	for at, s := range b {
+		own := *s
+		own.groups, own.digests = map[place]*group{}, slices.Clone(s.digests)
+		for since, g := range s.groups {
+			own.groups[since] = &group{g.samples, maps.Clone(g.unchanged), maps.Clone(g.unseen)}
+		}
+		copied[at] = &own
+	}
+	return copied
+}
+
 // of counts a board's samples and changes. A change shows that the board was still live after the earlier of its two
 // events. live is the latest block for which the step shows that. Comparisons with events from before the step earliest
 // are left out.
@@ -64,4 +98,31 @@ func (s *step) of(board int, earliest int64) (samples, changes int64, live uint6
 		}
 	}
 	return samples, changes, live
+}
+
+// digest is the last checksum of a board's payload that a farm node left for control to compare. Its zero value is none.
+type digest struct {
+	sum   uint32
+	id    uint64
+	block uint64
+}
+
+// follow compares a board's digests of one step, each with the one before it in the beam. Its results are like those of step.of.
+func (d *digest) follow(s *step, board int, block uint64) (samples, changes int64, live uint64, found bool) {
+	for _, r := range s.digests {
+		if len(r.Digests) < nodeapi.DigestBytes*(board+1) {
+			continue
+		}
+		next := digest{binary.LittleEndian.Uint32(r.Digests[nodeapi.DigestBytes*board:]), r.IDs.First, block}
+		if next.sum == 0 || d.sum != 0 && next.id == d.id { // two nodes may build one event
+			continue
+		}
+		if d.sum != 0 {
+			if samples++; next.sum != d.sum {
+				changes, live = changes+1, d.block
+			}
+		}
+		*d, found = next, true
+	}
+	return samples, changes, live, found
 }

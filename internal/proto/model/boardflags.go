@@ -180,11 +180,21 @@ type FillToCheck struct {
 	Fill   ids.Fill
 	Boards int
 	Block  time.Duration
-	// The events of all blocks before Built have been built or given up. Those in Barren have none that was built.
+	// The events of all blocks before Built have been built or given up. Events describes those from Read on.
 	Built  uint64
-	Barren ids.Set
+	Events map[uint64]BlockEvents
 	// Last means that no block follows those.
 	Last bool
+	// Again means that these blocks have been read before, and that Events has only the events which they have gained since.
+	Again bool
+}
+
+// BlockEvents is the events of a block that need evidence of their boards.
+type BlockEvents struct {
+	// Range is all of the block's IDs, and Built those that are not dead time. Both are empty if the block is Filed.
+	Range ids.Range
+	Built ids.Set
+	Filed bool
 }
 
 // BoardFindings is the outcome of a step in the check of a fill's boards.
@@ -194,6 +204,9 @@ type BoardFindings struct {
 	Stuck     []StuckBlocks // in order
 	Unwatched ids.Set
 	Finished  bool
+	// Events has the blocks that were read, as FillToCheck described them. Again is as it was there.
+	Events map[uint64]BlockEvents
+	Again  bool
 }
 
 // StuckBlocks is a part of a period in which some boards were stuck. It may have no blocks, if it only ends the period.

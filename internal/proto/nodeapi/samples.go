@@ -1,9 +1,18 @@
 package nodeapi
 
 import (
+	"time"
+
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+const (
+	// SampleStep is the unit of BoardSamples.Step.
+	SampleStep = 500 * time.Millisecond
+	// DigestBytes is the size of one board's entry in BoardSamples.Digests.
+	DigestBytes = 4
 )
 
 // SampleReport brings control a farm node's evidence that the boards were live. A node's process numbers its records, and
@@ -18,7 +27,8 @@ type SampleReport struct {
 	Asks bool `json:"asks,omitempty"`
 }
 
-// BoardSamples sums up some consecutive samples of a block's events. Each was compared with the node's sample before it.
+// BoardSamples sums up some consecutive samples of a block's events. Each was compared with the node's sample before it,
+// if that was near it in the beam.
 type BoardSamples struct {
 	Fill  ids.Fill `json:"fill"`
 	Block uint64   `json:"block"`
@@ -33,4 +43,14 @@ type BoardSamples struct {
 	Unseen    telemetry.Tally `json:"unseen,omitempty"`
 	// Masked is the boards that were masked in all the samples. Unseen leaves them out.
 	Masked parcel.Set `json:"masked,omitempty"`
+	// IDs spans the events from which the samples were drawn. The programs of site version 3 leave out this field and the next three.
+	IDs ids.Range `json:"ids,omitzero"`
+	// Partly means that every sample lacked some boards, because events were built in two steps.
+	Partly bool `json:"partly,omitempty"`
+	// Quiet is the boards that changed in none of the samples, but that the node has seen change in this fill.
+	Quiet parcel.Set `json:"quiet,omitempty"`
+	// Digests has the checksum of each board's payload, in a record of one sample whose node had nothing near to compare. They are
+	// little-endian and in the boards' order, with 0 for a board that was not seen. They take the place of the record's counts,
+	// which only a program of site version 3 reads.
+	Digests []byte `json:"digests,omitempty"`
 }

@@ -21,6 +21,7 @@ func (cl *Claims) NoteDead(k persist.BlockKey, dead ids.Set) {
 // fillDead records that a result has won some IDs of a block, so that they are no longer dead time.
 func (cl *Claims) fillDead(k persist.BlockKey, won ids.Set) {
 	f := cl.fills.Get(k.Fill())
+	cl.fills.NoteGain(f, k.Block(), won)
 	if dead := f.DeadIn(k.Block()); slices.ContainsFunc(won, dead.Overlaps) {
 		cl.fills.SetDead(f, k.Block(), dead.Minus(won))
 	}

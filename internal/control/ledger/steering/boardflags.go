@@ -26,42 +26,51 @@ type BoardChecks struct {
 	fills   *timeline.Fills
 	answers *bulletin.Answers
 	history *bulletin.History
-
-	enabled bool
 }
 
 func NewBoardChecks(tx *persist.Txn, fills *timeline.Fills, answers *bulletin.Answers, history *bulletin.History, checksBoards bool) *BoardChecks {
-	return &BoardChecks{Txn: tx, fills: fills, answers: answers, history: history, enabled: checksBoards}
+	fills.ChecksBoards = checksBoards
+	return &BoardChecks{Txn: tx, fills: fills, answers: answers, history: history}
 }
 
 // first returns the state in which a new fill's check begins, or nil if the fill is to have none.
 func (bc *BoardChecks) first() *model.BoardCheck {
-	if !bc.enabled || bc.SiteVersion() < siteversion.Third {
+	if !bc.fills.ChecksBoards || bc.SiteVersion() < siteversion.Third {
 		return nil
 	}
 	return &model.BoardCheck{}
 }
 
-// FillsToCheck describes the fills whose boards are being checked.
+// FillsToCheck describes the fills whose boards are being checked. A fill has one more entry for each range of blocks that
+// have gained events since they were read.
 func (bc *BoardChecks) FillsToCheck() (list []model.FillToCheck) {
 	for _, f := range bc.fills.List {
-		if f.BoardCheck == nil {
-			continue
-		}
-		state := model.FillToCheck{BoardCheck: *f.BoardCheck, Fill: f.Number, Boards: f.Detector.Boards, Block: f.Block, Built: f.BoardCheck.Read}
-		end, final := f.BlocksToCheck()
-		for ; state.Built < min(end, state.Read+mostBlocksToCheck); state.Built++ {
-			b := f.BlockAt(state.Built)
-			if b == nil { // it is filed
-				continue
-			} else if !b.IsClosed() && !f.Claimed.Covers(b.Range()) {
-				break
-			} else if b.Range().Empty() || b.Dead.Covers(b.Range()) {
-				state.Barren.Add(ids.One(state.Built))
+		describe := func(check model.BoardCheck) model.FillToCheck {
+			return model.FillToCheck{
+				BoardCheck: check, Fill: f.Number, Boards: f.Detector.Boards, Block: f.Block, Built: check.Read, Events: map[uint64]model.BlockEvents{},
 			}
 		}
-		state.Last = final && state.Built >= end
-		list = append(list, state)
+		if f.BoardCheck != nil {
+			state := describe(*f.BoardCheck)
+			end, final := f.BlocksToCheck()
+			for ; state.Built < min(end, state.Read+mostBlocksToCheck); state.Built++ {
+				if b := f.BlockAt(state.Built); b != nil && !b.IsClosed() && !f.Claimed.Covers(b.Range()) {
+					break
+				}
+				state.Events[state.Built] = f.EventsIn(state.Built)
+			}
+			state.Last = final && state.Built >= end
+			list = append(list, state)
+		}
+		for _, blocks := range f.GainedBlocks() {
+			state := describe(model.BoardCheck{Read: blocks.First, Checked: blocks.First, Live: blocks.First})
+			for state.Last, state.Again = true, true; state.Built < min(blocks.End, state.Read+mostBlocksToCheck); state.Built++ {
+				events := f.EventsIn(state.Built)
+				events.Built, events.Filed = f.Gained[state.Built].Clone(), false
+				state.Events[state.Built] = events
+			}
+			list = append(list, state)
+		}
 	}
 	return list
 }
@@ -70,7 +79,9 @@ func (bc *BoardChecks) FillsToCheck() (list []model.FillToCheck) {
 func (bc *BoardChecks) UnreadBlocks() map[ids.Fill]uint64 {
 	unread := map[ids.Fill]uint64{}
 	for _, f := range bc.fills.List {
-		if f.BoardCheck != nil {
+		if gained := f.GainedBlocks(); len(gained) > 0 {
+			unread[f.Number] = gained[0].First
+		} else if f.BoardCheck != nil {
 			unread[f.Number] = f.BoardCheck.Read
 		}
 	}
@@ -82,11 +93,11 @@ func (bc *BoardChecks) UnreadBlocks() map[ids.Fill]uint64 {
 func (bc *BoardChecks) NoteBoards(found model.BoardFindings, now time.Time) {
 	bc.Now = now
 	f := bc.fills.Get(found.Fill)
-	if f == nil || f.BoardCheck == nil {
+	if f == nil || f.BoardCheck == nil && !found.Again {
 		return
 	}
 	for _, stuck := range found.Stuck {
-		bc.changeFlags(f, stuck.Blocks, func(flags model.BoardFlags, blocks ids.Range) model.BoardFlags {
+		bc.fills.ChangeFlags(f, stuck.Blocks, func(flags model.BoardFlags, blocks ids.Range) model.BoardFlags {
 			return flags.With(model.BoardFlag{Boards: stuck.Boards, Blocks: ids.Of(blocks), Cause: model.StuckBoard})
 		})
 		if stuck.Begins {
@@ -100,15 +111,9 @@ func (bc *BoardChecks) NoteBoards(found model.BoardFindings, now time.Time) {
 		if run, block := f.Place(unwatched.First); !bc.fills.Run(run).Flags.Unwatched.Has(block) {
 			bc.history.Record("ledger", "blocks unchecked", fmt.Sprintf("from block %d of run %d on, no samples show whether the boards were live", block, run))
 		}
-		bc.changeFlags(f, unwatched, func(flags model.BoardFlags, blocks ids.Range) model.BoardFlags {
-			flags.Unwatched, flags.Changes = persist.Union(flags.Unwatched.Clone(), ids.Of(blocks)), flags.Changes+1
-			return flags
-		})
+		bc.fills.MarkUnwatched(f, unwatched)
 	}
-	if f.BoardCheck = &found.BoardCheck; found.Finished {
-		f.BoardCheck = nil
-	}
-	bc.fills.Save(f)
+	bc.fills.NoteRead(f, found)
 }
 
 // recordStuck enters in the history the first or the last block of a period in which boards were stuck.
@@ -119,14 +124,4 @@ func (bc *BoardChecks) recordStuck(f *timeline.Fill, boards parcel.Set, edge str
 	}
 	run, block := f.Place(number)
 	bc.history.Record("ledger", "boards flagged", fmt.Sprintf(subject+" stuck %s block %d of run %d", boards.Ranges(), edge, block, run))
-}
-
-// changeFlags changes the flags of each run that has some of a fill's blocks. change gets the run's own block numbers.
-func (bc *BoardChecks) changeFlags(f *timeline.Fill, blocks ids.Range, change func(model.BoardFlags, ids.Range) model.BoardFlags) {
-	for _, r := range f.Runs {
-		if own := r.Blocks().Clip(blocks); !own.Empty() {
-			r.Flags = change(r.Flags, ids.Range{First: own.First - r.First, End: own.End - r.First})
-			bc.fills.SaveRun(r)
-		}
-	}
 }

@@ -124,6 +124,8 @@ type FillRecord struct {
 	LostResults []LostResult `json:"lost_results,omitempty"`
 	// BoardCheck is set until the fill's boards have been checked (steering/boardflags.go).
 	BoardCheck *model.BoardCheck `json:"board_check,omitempty"`
+	// Gained has the events that blocks have gained since their boards were checked, until those events are checked too.
+	Gained map[uint64]persist.PackedSet `json:"gained,omitempty"`
 }
 
 // Count is the number of blocks whose range is known.

@@ -19,6 +19,9 @@ type Fills struct {
 
 	List []*Fill // by number, which is that of the fill's first run
 	Runs []*Run  // by number
+
+	// ChecksBoards means that the leader checks the boards (boardcheck.go).
+	ChecksBoards bool
 }
 
 func NewFills(tx *persist.Txn, commits *commitlog.Log) *Fills {

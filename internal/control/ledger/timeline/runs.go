@@ -187,26 +187,6 @@ func (fs *Fills) SaveRun(r *Run) {
 	fs.Dirty[persist.NumberedKey(persist.RunPrefix, uint64(r.Number))] = &r.RunRecord
 }
 
-// BlocksToCheck returns the number of blocks to check so far, and whether it is final. It leaves out late runs, which are
-// not good in any case, and whose samples have other block numbers.
-func (f *Fill) BlocksToCheck() (end uint64, final bool) {
-	for _, r := range f.Runs {
-		if r.Late {
-			return r.First, true
-		}
-	}
-	return f.Count(), f.Final()
-}
-
-// CheckedFlags returns a run's flags, with how far the check of its boards has got.
-func (r *Run) CheckedFlags() model.BoardFlags {
-	flags := r.Flags
-	if check := r.OwnFill.BoardCheck; check != nil && !r.Late && (!r.Ended() || check.Checked < r.Blocks().End) {
-		flags.Checking, flags.Checked = true, check.Checked-min(check.Checked, r.First)
-	}
-	return flags
-}
-
 // BlocksToFlag checks an operator's range. It must begin with a block that the run has or is taking, since a flag that
 // missed every block would go unnoticed.
 func (r *Run) BlocksToFlag(asked *ids.Range) (ids.Range, error) {
