@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 func TestFlagsAreKeptByRunAndOutdateItsCopies(t *testing.T) {
@@ -49,5 +50,56 @@ func TestFlagsAreKeptByRunAndOutdateItsCopies(t *testing.T) {
 	}
 	if state := r.FillsToCheck(); len(state) != 1 || state[0].Read != 4 {
 		t.Errorf("the next leader's checker is told %+v", state)
+	}
+}
+
+// readBoards has the ledger take the word of a checker that has read all that it was offered.
+func (r *rig) readBoards(offered []model.FillToCheck) {
+	for _, state := range offered {
+		check := model.BoardCheck{Read: state.Built, Checked: state.Built}
+		r.NoteBoards(model.BoardFindings{Fill: state.Fill, BoardCheck: check, Events: state.Events, Again: state.Again, Finished: state.Last}, r.clock)
+	}
+}
+
+func TestABlockThatGainsEventsIsUncheckedUntilTheyAreRead(t *testing.T) {
+	for name, test := range map[string]struct {
+		version      siteversion.Version
+		whileReading bool
+	}{
+		"after the check":       {version: siteversion.Fourth},
+		"while it is read":      {version: siteversion.Fourth, whileReading: true},
+		"before site version 4": {version: siteversion.Third},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := allDead(t, 2)
+			r.txn.Head.SiteVersion, r.fills.ChecksBoards, r.fills.Get(1).BoardCheck = test.version, true, &model.BoardCheck{}
+			offered := r.FillsToCheck()
+			if !test.whileReading {
+				r.readBoards(offered)
+			}
+			r.park(span(blockIDs, blockIDs+60), 1, 3)
+			r.drain(1, 3)
+			if test.whileReading {
+				r.readBoards(offered)
+			}
+			r.elect()
+			r.pass(time.Second)
+			if flags := r.Runs()[0].Flags; flags.Unchecked(0) || !flags.Unchecked(1) {
+				t.Fatalf("block 1 has gained events, and the flags are %+v", flags)
+			}
+			offered = r.FillsToCheck()
+			if test.version == siteversion.Third {
+				if len(offered) > 0 {
+					t.Errorf("the checker is told %+v", offered)
+				}
+				return
+			}
+			if len(offered) != 1 || !offered[0].Again || offered[0].Events[1].Built.Len() != 60 || r.UnreadBlocks()[1] != 1 {
+				t.Fatalf("the checker is told %+v, and the farm %v", offered, r.UnreadBlocks())
+			}
+			if r.readBoards(offered); r.Runs()[0].Flags.Unchecked(1) || len(r.FillsToCheck()) > 0 {
+				t.Errorf("the events have been read, and the flags are %+v", r.Runs()[0].Flags)
+			}
+		})
 	}
 }
