@@ -161,6 +161,7 @@ func (m *Monitor) readInbox() (reports []account.Report) {
 		m.lines.Hear(h.Metrics.Tallies)
 		m.judging.Hear(h.Metrics.Tallies)
 		m.contents.hear(h.Metrics.Tallies, m.config.Site.Boards())
+		m.contents.hearQuiet(h.Samples)
 		for fill, loss := range h.Losses {
 			reports = append(reports, account.Report{Fill: fill, BlockLoss: loss})
 		}

@@ -76,3 +76,32 @@ func TestTheBlocksOfAStuckBoardAreNotGood(t *testing.T) {
 		t.Errorf("the history is:\n%s", history)
 	}
 }
+
+func TestABoardThatSticksInABacklogSpoilsItsBlocksAndNoOthers(t *testing.T) {
+	const block, lasts, rate = 500 * time.Millisecond, 3 * time.Second, 500
+	stuck := ids.Range{First: uint64(faultAt / block), End: uint64((faultAt + lasts) / block)}
+	s := takeShift(t, shownFault{}.scenario(t), func(e *fedEvent) {
+		if e.sinceFault < uint64(rate*lasts/time.Second) {
+			emptyBoard(e)
+		}
+	}, nil)
+	defer s.leave()
+	time.Sleep(time.Until(s.beam.Add(faultAt - time.Second)))
+	farm := s.processes(func(_ procfs.Proc, line string) bool { return strings.Contains(line, "farm --index") })
+	for _, process := range farm {
+		s.signalProcess(process, syscall.SIGSTOP)
+	}
+	time.Sleep(time.Until(s.beam.Add(faultAt + lasts + time.Second)))
+	for _, process := range farm {
+		s.signalProcess(process, syscall.SIGCONT)
+	}
+	s.Eventually("blocks after the fault", func() bool { return s.NewestRun().Complete > stuck.End+4 })
+	run := s.StopAndAudit()
+	var good ids.Set
+	for _, r := range rig.JSONRows[lumi.GoodList](s.Scratch, "lumi --good --run 1")[0][1] {
+		good.Add(ids.Range{First: r[0], End: r[1] + 1})
+	}
+	if left := good.Missing(ids.Range{End: run.Blocks - 1}); !left.Covers(stuck) || left.Len() > stuck.Len()+3 {
+		t.Errorf("board 1 was stuck in blocks %v, and the good ones are %v", stuck, good)
+	}
+}

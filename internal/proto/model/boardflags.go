@@ -191,7 +191,7 @@ type FillToCheck struct {
 
 // BlockEvents is the events of a block that need evidence of their boards.
 type BlockEvents struct {
-	// Range is all of the block's IDs, and Built those that are not dead time. Both are empty if the block is Filed.
+	// Range is all of the block's IDs, and Built those that are not dead time. Both are empty if an older program has Filed the block.
 	Range ids.Range
 	Built ids.Set
 	Filed bool

@@ -111,7 +111,7 @@ func (fi *Filing) nextVolumes() (stretches []stretch) {
 			for size := uint64(fi.VolumeBlocks); !gap.Empty(); {
 				r := f.RunOfBlock(gap.First)
 				next := gap.Clip(r.Blocks()).Clip(ids.Range{End: gap.First + size})
-				if gap.End < r.Blocks().End || r.Drained() || next.End <= f.FirstOpen && next.Len() == size {
+				if (gap.End < r.Blocks().End || r.Drained() || next.End <= f.FirstOpen && next.Len() == size) && !f.AwaitsReading(next) {
 					stretches = append(stretches, stretch{f, next})
 				}
 				gap.First = next.End

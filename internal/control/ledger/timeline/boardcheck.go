@@ -44,6 +44,16 @@ func (f *Fill) GainedBlocks() (blocks ids.Set) {
 	return blocks
 }
 
+// AwaitsReading reports whether the check has yet to read some of those blocks. It needs their records, so they are not filed.
+func (f *Fill) AwaitsReading(blocks ids.Range) bool {
+	if f.BoardCheck != nil {
+		if end, _ := f.BlocksToCheck(); !blocks.Clip(ids.Range{First: f.BoardCheck.Read, End: end}).Empty() {
+			return true
+		}
+	}
+	return f.GainedBlocks().Overlaps(blocks)
+}
+
 // CheckedFlags returns a run's flags, with how far the check of its boards has got.
 func (r *Run) CheckedFlags() model.BoardFlags {
 	flags := r.Flags
