@@ -32,6 +32,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [the-ladder.md](the-ladder.md): Keeping the physics with part of the farm.
 - [sick-boards.md](sick-boards.md): Keeping the physics when a board fails.
 - [flags-of-bad-boards.md](flags-of-bad-boards.md): Keeping the blocks of a stuck board out of the good list.
+- [good-only-on-evidence.md](good-only-on-evidence.md): What must show that every board was live before a block is good.
 - [traffic-shaping.md](traffic-shaping.md): Grants, against a calendar and unscheduled push.
 - [a-lost-packet.md](a-lost-packet.md): How soon a data link sends a lost packet again.
 - [where-the-buffer-lives.md](where-the-buffer-lives.md): Where parked events wait for stage two.
@@ -241,13 +242,18 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
 - [a-forced-stop-ended-readouts-apart.md](bugs/a-forced-stop-ended-readouts-apart.md): A forced stop ended the readouts at different IDs.
 - [a-large-event-brought-advice-to-add-nodes.md](bugs/a-large-event-brought-advice-to-add-nodes.md): An event that was too large brought advice to add nodes.
+- [a-long-block-hid-lost-samples.md](bugs/a-long-block-hid-lost-samples.md): A long block hid lost samples.
+- [a-mostly-dead-detector-was-good.md](bugs/a-mostly-dead-detector-was-good.md): A mostly dead detector was good.
 - [a-move-emptied-summaries.md](bugs/a-move-emptied-summaries.md): A move emptied summaries without `--force`.
 - [a-new-store-counted-as-a-lost-disk.md](bugs/a-new-store-counted-as-a-lost-disk.md): A new store counted as a lost disk.
 - [a-race-in-etcd.md](bugs/a-race-in-etcd.md): A harmless data race inside etcd failed a test.
 - [a-removed-rule-still-deleted-freed-events.md](bugs/a-removed-rule-still-deleted-freed-events.md): A lifecycle rule that had been removed still deleted freed events.
 - [a-replaced-dispatchers-level-stayed.md](bugs/a-replaced-dispatchers-level-stayed.md): A replaced dispatcher's prescale level stayed for ever.
+- [a-revised-block-was-good-unchecked.md](bugs/a-revised-block-was-good-unchecked.md): A revised block was good without a check.
 - [a-rule-in-another-dialect.md](bugs/a-rule-in-another-dialect.md): A lifecycle rule that was not understood passed for none.
 - [a-stray-archive-unfiled-volumes-for-ever.md](bugs/a-stray-archive-unfiled-volumes-for-ever.md): A leftover archive was never deleted, and made the ledger write manifests without end.
+- [a-stuck-board-passed-in-a-backlog.md](bugs/a-stuck-board-passed-in-a-backlog.md): A stuck board passed in a backlog.
+- [a-stuck-board-passed-on-a-wide-farm.md](bugs/a-stuck-board-passed-on-a-wide-farm.md): A stuck board passed on a wide farm.
 - [a-successor-never-tried-whole-events.md](bugs/a-successor-never-tried-whole-events.md): A successor could stay at the top prescale level on a sound site.
 - [a-run-cut-short-showed-no-loss.md](bugs/a-run-cut-short-showed-no-loss.md): A run that ended without its feeders showed a live time of 100%.
 - [an-old-folder-took-data-while-control-was-down.md](bugs/an-old-folder-took-data-while-control-was-down.md): An old folder under a mount point took data while control was down.

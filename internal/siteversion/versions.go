@@ -113,13 +113,15 @@ var Steps = []Step{
 		Summary: "More guards against lost events and wrong answers take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry, in alphabetical order.
-			"control/ledger": "A record has the histograms of a family of menus. A store's record says whether its disk has a mark yet.",
+			"control/ledger": "A record has the histograms of a family of menus. A store's record says whether its disk has a mark yet. " +
+				"A fill's record lists the events that blocks have gained since their boards were checked.",
 
 			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind.",
 
 			"proto/model": "A menu has the histograms of its file. The status says whether commits may be lost.",
 
-			"proto/nodeapi": "A store says whether its mount leaves no note on its machine.",
+			"proto/nodeapi": "A store says whether its mount leaves no note on its machine. " +
+				"Samples of the boards say which events they are from, and may have checksums. The previous program can ignore both.",
 
 			"proto/rpc": "A client no longer asks a member that has refused it whether it leads.",
 
