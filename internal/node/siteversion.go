@@ -64,7 +64,7 @@ func (e Env) keepOwnNote(written *siteversion.Notice) {
 //
 // If the folder is of an earlier version than the program speaks, the node waits for control's leader. One of an earlier program
 // refuses it, and the files stay as they are. One that accepts it has raised the site's version, while this node was away or
-// the whole site was stopped. Only a control node goes on without an answer, since it may have to be that leader.
+// the whole site was stopped. Control nodes and stores go on without an answer, since there may be no leader without them.
 func (e Env) CheckVersion(ctx context.Context) error {
 	spoken, found := siteversion.Spoken(), e.notes.found
 	mismatch := spoken.Check(found.Version)
@@ -77,7 +77,7 @@ func (e Env) CheckVersion(ctx context.Context) error {
 		switch {
 		case !spoken.HasOutgrown(found.Version) || spoken.Check(told) != nil || errors.Is(err, rpc.ErrSiteVersion):
 			return fmt.Errorf("%s cannot start: %w (the version is noted in %s)", e.Node.Name(), mismatch, filepath.Join(e.Dir, found.FileName()))
-		case told != 0 || err == nil || errors.Is(err, rpc.ErrConflict) || e.Node.Role == site.Control:
+		case told != 0 || err == nil || errors.Is(err, rpc.ErrConflict) || e.Node.Role == site.Control || e.Node.Role == site.Store:
 			return nil
 		case try == 0:
 			e.Log.Info("waiting for control, because this node's files are of an earlier site version", "version", found.Version, "err", err)

@@ -28,11 +28,15 @@ var (
 // startOnNote starts a node whose folder has a note. No control runs.
 func startOnNote(t *testing.T, note siteversion.Notice) Env {
 	s := sitefile.Local(scenario.Default(), t.TempDir()).Site
-	dir := s.NodeDir(s.Nodes[0])
+	return startNodeOnNote(t, s, s.Nodes[0], note)
+}
+
+func startNodeOnNote(t *testing.T, s *site.Site, n site.Node, note siteversion.Notice) Env {
+	dir := s.NodeDir(n)
 	if err := errors.Join(credentials.Create(s.Credentials), os.MkdirAll(dir, 0o700), siteversion.WriteNote(dir, note)); err != nil {
 		t.Fatal(err)
 	}
-	e, err := Start(s, s.Nodes[0])
+	e, err := Start(s, n)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -44,6 +48,20 @@ func TestWithControlDownAnOldProgramDoesNotStartOnANewerFolder(t *testing.T) {
 	t.Parallel()
 	if err := startOnNote(t, nextVersion).CheckVersion(t.Context()); !errors.As(err, new(siteversion.MismatchError)) {
 		t.Errorf("the check gives %v", err)
+	}
+}
+
+// Control may need the stores' word before it can have a leader.
+func TestWithControlDownOnlyControlAndTheStoresStartOnAnOutgrownFolder(t *testing.T) {
+	t.Parallel()
+	for role, starts := range map[site.Role]bool{site.Control: true, site.Store: true, site.Readout: false, site.Farm: false} {
+		s := sitefile.Local(scenario.Default(), t.TempDir()).Site
+		e := startNodeOnNote(t, s, s.Of(role)[0], siteversion.Notice{Version: siteversion.First, Ledger: "ours"})
+		impatient, cancel := context.WithCancel(t.Context())
+		cancel() // so the one heartbeat gets no answer
+		if err := e.CheckVersion(impatient); (err == nil) != starts || err != nil && !errors.Is(err, context.Canceled) {
+			t.Errorf("the check of a %s gives %v", role, err)
+		}
 	}
 }
 

@@ -50,21 +50,14 @@ func TestARunningSiteIsUpgraded(t *testing.T) {
 		}
 		t.Run(fmt.Sprint("from version ", step.Version), func(t *testing.T) {
 			t.Parallel()
-			old, next := rig.BuildVersion(t, step.Commit), thisProgram(t)
+			old, next := rig.BuildVersion(t, step.Commit[:8]), thisProgram(t)
 			s, twin := startRolling(t, old)
 			s.rollThereAndBack(old, next)
-			if step.Version < siteversion.Third {
-				s.Write("keep.yaml", "name: k\nstreams: {s: {priority: low, keep: {boards: 0}}}\nlines: [{name: a, stream: s, sample: 2}]\n")
-				s.give(next, "menu switch keep.yaml", 1, "a stream with `keep` needs site version")
-				// The old program could not parse a stored text with this key, if a node went back.
-				s.Write("drawn.yaml", "name: d\nstreams: {s: {priority: protected}}\nlines: [{name: a, stream: s, sample: 2}]\n"+
-					"histograms: {et: {of: clusters, x: et, bins: [10, 0, 100]}}\n")
-				s.give(next, "menu switch drawn.yaml", 1, "a menu with histograms needs site version")
-			}
 			if step.Version < siteversion.Spoken().Newest {
 				s.finishWithNodesAway(old, next, func() {})
 			}
 			s.give(next, "upgrade finish", 0, "Nothing to do")
+			s.editHistogram(next, "finished")
 			s.give(next, "stage2 resume", 0, "")
 			s.wantTheEventsOf(twin, next)
 		})
@@ -88,9 +81,13 @@ func (s *mixedSite) rollThereAndBack(old, next string) {
 	if state := s.checkUpgrade(next); !state.CanGoBack || state.CanFinish || state.Program == was.Program {
 		s.Fatalf("before the upgrade, the check says %+v", state)
 	}
+	s.editHistogram(next, "before_the_roll")
 	s.roll(next, true)
+	s.editHistogram(old, "by_the_old_command")
+	s.editHistogram(next, "by_the_next_command")
 	s.give(old, "stage2 resume", 0, "")
 	s.roll(old, true)
+	s.editHistogram(old, "after_going_back")
 	s.give(old, "scrub", 0, "") // the old program reads every byte that the next has written
 	s.give(old, "stage2 hold", 0, "")
 	if s.checkUpgrade(next).Speaks.Newest > was.SiteVersion {
@@ -100,6 +97,27 @@ func (s *mixedSite) rollThereAndBack(old, next string) {
 	if now := s.checkUpgrade(old).SiteVersion; now != was.SiteVersion {
 		s.Fatalf("the site has gone from version %d to %d by itself", was.SiteVersion, now)
 	}
+}
+
+// editHistogram checks that the menu in force still has the histogram that it was last given. It then gives it another in
+// that one's place, and waits for the farm to fill it.
+func (s *mixedSite) editHistogram(program, name string) {
+	s.Helper()
+	if shown := s.give(program, "menu show", 0, s.histogram); s.histogram == "" {
+		s.Write("plain.yaml", shown)
+	}
+	s.histogram = name
+	s.Write("edited.yaml", s.Read("plain.yaml")+histogramNamed(name))
+	s.give(program, "menu switch edited.yaml", 0, "")
+	s.Eventually("events in the histogram "+name, func() bool {
+		listed := rig.RowsOf[listedHistogram](s.Machines, "histograms --run 1")
+		return slices.ContainsFunc(listed, func(h listedHistogram) bool { return h.Name == name && h.Events > 0 })
+	})
+}
+
+// histogramNamed is the end of a menu's file, with a histogram that stage one fills.
+func histogramNamed(name string) string {
+	return "\nhistograms: {" + name + ": {of: clusters, x: et, bins: [10, 0, 100], sample: 10}}\n"
 }
 
 // roll restarts the racks in turn with a program. Every other node is killed and not stopped, so that the one program finds

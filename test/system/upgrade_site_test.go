@@ -22,6 +22,8 @@ type mixedSite struct {
 	*rig.Machines
 	runs map[string]string // the program of each node, by its path
 	ids  map[string]string // how the status shows each program
+
+	histogram string // the one that editHistogram last gave the menu
 }
 
 // mixedRacks has the nodes of the site that is upgraded, by rack.
@@ -42,7 +44,7 @@ func thisProgram(t *testing.T) string {
 // startMixed starts the nodes with one program. Each must have the index that follows the earlier ones of its role.
 func startMixed(t *testing.T, scenario, program string, nodes []string) *mixedSite {
 	m := &rig.Machines{Scratch: rig.New(t), Net: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256)), Programs: map[string]*rig.Program{}}
-	s := &mixedSite{m, map[string]string{}, map[string]string{}}
+	s := &mixedSite{Machines: m, runs: map[string]string{}, ids: map[string]string{}}
 	hosts, text := map[string][]string{}, "dir: data\nscenario: scenario.yaml\n"
 	for i, name := range nodes {
 		role, _, _ := strings.Cut(name, "-")

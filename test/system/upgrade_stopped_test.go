@@ -2,6 +2,7 @@ package system
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,4 +60,39 @@ func TestAnUpgradeWithAStopKeepsTheBacklogThoughItIsInterrupted(t *testing.T) {
 	}
 	s.give(next, "stage2 resume", 0, "")
 	s.wantTheEventsOf(twin, next)
+}
+
+// A site of version 2 has no rolling upgrade to this program.
+func TestASiteSkipsVersionsOnlyOnceItHasStopped(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it builds an earlier version")
+	}
+	t.Parallel()
+	old, next := rig.BuildVersion(t, "e605018"), thisProgram(t)
+	s := startTwin(t, rig.Small, old)
+	s.give(next, "upgrade check", 1, "stop every node")
+	for name, refusal := range map[string]string{"store-1": "store-1 cannot start", "control-0": "still runs an earlier program"} {
+		s.Eventually("a note in "+name, func() bool { return len(s.files(name+"/site-version-2-*")) > 0 })
+		s.stop(name)
+		s.give(next, strings.Replace(name, "-", " --index ", 1), 1, refusal)
+		s.startWith(old, name)
+		if version := s.checkUpgrade(old).SiteVersion; version != siteversion.Second {
+			t.Fatalf("%s has raised the running site to version %d", name, version)
+		}
+	}
+	s.give(old, "run stop --drain", 0, "")
+
+	nodes := []string{"farm-0", "readout-0", "store-0", "store-1", "control-0"}
+	for _, name := range nodes {
+		s.stop(name)
+	}
+	for _, name := range nodes {
+		if s.startWith(next, name); name == "farm-0" || name == "readout-0" {
+			s.Await(s.Programs[name], "waiting for control")
+		}
+	}
+	s.give(next, "run start --wait 2m", 0, "")
+	s.give(next, "history", 0, "site version 3, because")
+	s.give(next, "audit --run 1", 0, "")
+	s.give(old, "run stop", 1, "install the newer program")
 }

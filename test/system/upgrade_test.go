@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"os"
 	"reflect"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -13,6 +14,8 @@ import (
 
 // releases are the commits whose stored data every later program must open.
 var releases = []string{"f41365d", "6fac9ee", "6bf5b62", "f2fe9f4", "b2c413b", "e605018", "52283076"}
+
+const firstWithHistograms = "52283076"
 
 // objectsIn is the objects among a command's lines.
 func objectsIn(s rig.Scratch, output string) (rows []map[string]any) {
@@ -47,18 +50,18 @@ func TestWhatEachReleaseStoredOpensWhole(t *testing.T) {
 		t.Skip("it builds every earlier version")
 	}
 	t.Parallel()
-	for _, commit := range releases {
+	for i, commit := range releases {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			release := rig.BuildVersion(t, commit)
-			openRelease(rig.New(t), release)
+			openRelease(rig.New(t), release, i >= slices.Index(releases, firstWithHistograms))
 		})
 	}
 }
 
 // openRelease has a release finish run 1 and leave run 2, of the same collisions, waiting for stage two. The site is
 // then stopped, and opened by this program.
-func openRelease(s rig.Scratch, release string) {
+func openRelease(s rig.Scratch, release string, hasHistograms bool) {
 	old := func(line string) string { return s.Finish(s.StartAs(release, line+" --dir data"), 0) }
 	now := func(line string) string { return s.Run(line+" --dir data", 0) }
 	stop := func(up *rig.Program) {
@@ -77,6 +80,12 @@ func openRelease(s rig.Scratch, release string) {
 		told[question+" --run 1"] = objectsIn(s, old(question+" --run 1 --json"))
 	}
 	old("export --run 1 --format raw --out raw")
+	var histograms []map[string]any
+	if hasHistograms {
+		s.Write("edited.yaml", old("menu show")+histogramNamed("edited"))
+		old("menu switch edited.yaml")
+		histograms = objectsIn(s, old("histograms --run 1 --json"))
+	}
 	stop(up)
 
 	check := func() {
@@ -94,6 +103,12 @@ func openRelease(s rig.Scratch, release string) {
 		s.Fatalf("run 2 did not wait: %v", waiting)
 	}
 	now("upgrade finish")
+	if hasHistograms {
+		expectSameRows(s, "the list of histograms", histograms, objectsIn(s, now("histograms --run 1 --json")))
+		if shown := now("menu show"); !strings.Contains(shown, "edited: {") {
+			s.Errorf("the menu has lost its edited histogram:\n%s", shown)
+		}
+	}
 	now("stage2 resume")
 	s.Eventually("run 2 drained", func() bool { return objectsIn(s, now("run list --json"))[1]["drained"] == true })
 	expectSameRows(s, "the backlog's decisions", repeatable(objectsIn(s, now("decisions --run 1 --json"))), repeatable(objectsIn(s, now("decisions --run 2 --json"))))
