@@ -95,4 +95,6 @@ func TestASiteSkipsVersionsOnlyOnceItHasStopped(t *testing.T) {
 	s.give(next, "history", 0, "site version 3, because")
 	s.give(next, "audit --run 1", 0, "")
 	s.give(old, "run stop", 1, "install the newer program")
+	s.give(next, "run stop --drain", 0, "")
+	s.give(next, "audit --run 2", 0, "")
 }
