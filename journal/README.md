@@ -251,6 +251,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-replaced-dispatchers-level-stayed.md](bugs/a-replaced-dispatchers-level-stayed.md): A replaced dispatcher's prescale level stayed for ever.
 - [a-revised-block-was-good-unchecked.md](bugs/a-revised-block-was-good-unchecked.md): A revised block was good without a check.
 - [a-rule-in-another-dialect.md](bugs/a-rule-in-another-dialect.md): A lifecycle rule that was not understood passed for none.
+- [a-stopped-site-did-not-open.md](bugs/a-stopped-site-did-not-open.md): A stopped site that was more than one site version behind did not open.
 - [a-stray-archive-unfiled-volumes-for-ever.md](bugs/a-stray-archive-unfiled-volumes-for-ever.md): A leftover archive was never deleted, and made the ledger write manifests without end.
 - [a-stuck-board-passed-in-a-backlog.md](bugs/a-stuck-board-passed-in-a-backlog.md): A stuck board passed in a backlog.
 - [a-stuck-board-passed-on-a-wide-farm.md](bugs/a-stuck-board-passed-on-a-wide-farm.md): A stuck board passed on a wide farm.
@@ -389,6 +390,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [excuses-in-the-overload-tests.md](bugs/excuses-in-the-overload-tests.md): What three excuses in the overload tests hid.
 - [feeder-stays-at-a-refused-spare.md](bugs/feeder-stays-at-a-refused-spare.md): A feeder stayed at a spare that stood by.
 - [feeders-that-return-after-the-stop.md](bugs/feeders-that-return-after-the-stop.md): Feeders that came back over 30 s after a stop lost their events.
+- [formats-changed-after-their-release.md](bugs/formats-changed-after-their-release.md): Histograms, findings and standing by changed under a site version that users already had.
 - [four-races-of-returning-feeders.md](bugs/four-races-of-returning-feeders.md): Events that feeders sent again after a stop could stay dead or incomplete.
 - [fill-deletes-a-users-folder.md](bugs/fill-deletes-a-users-folder.md): `fill --dir` deleted a user's folder named `rollback`.
 - [flags-that-were-misread.md](bugs/flags-that-were-misread.md): `--run 000010` was run 8, and a repeated flag lost its first value.
