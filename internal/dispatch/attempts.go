@@ -81,7 +81,7 @@ func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 	d.losses.Finish(r, d.released)
 	if r.Ending == wire.Durable {
 		d.Release(now, ids.Set{a.slice})
-		d.copies.newest = max(d.copies.newest, a.given)
+		d.copies.succeeded(now, a)
 	}
 	b := a.builder
 	if refused := len(r.Released)+len(r.GivenUp) > 0; r.Ending == wire.Dropped && !a.takenBack && !refused {

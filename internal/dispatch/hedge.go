@@ -13,6 +13,8 @@ const (
 	leastLate = 210 * time.Millisecond
 	// probeEvery is how often one slice is hedged when nothing shows that another builder would be quicker.
 	probeEvery = 2 * time.Second
+	// rarestProbe is the longest between two probes of spilled slices that are advancing.
+	rarestProbe = 8 * probeEvery
 )
 
 // copies is the budget for giving out a slice that a live builder already has: as a hedge, or as a trial of a doubtful builder.
@@ -22,6 +24,23 @@ type copies struct {
 	probeAt time.Duration // the earliest time for the next probe
 	// The youngest attempt was given at given, and the youngest that has succeeded at newest.
 	given, newest time.Duration
+	// The last attempt to succeed took lastTook over lastEvents.
+	lastTook   time.Duration
+	lastEvents uint64
+	// backlogProbeAt is the earliest time for the next probe of a spilled slice that is advancing.
+	backlogProbeAt time.Duration
+}
+
+// succeeded takes an attempt whose slice is durable.
+func (c *copies) succeeded(now time.Duration, a *attempt) {
+	if c.newest = max(c.newest, a.given); a.plan.Builds() {
+		c.lastTook, c.lastEvents = now-a.given, a.slice.Len()
+	}
+}
+
+// afresh is how long a new attempt at a slice would take, going by the last one that succeeded.
+func (c *copies) afresh(a *attempt) time.Duration {
+	return time.Duration(float64(c.lastTook) * max(float64(a.slice.Len())/float64(max(c.lastEvents, 1)), 1))
 }
 
 // earn takes a finished slice. Copies get half of what the beam leaves of the resources that all builders share.
@@ -79,14 +98,23 @@ func (d *Dispatcher) usual(a *attempt) time.Duration {
 	return usual
 }
 
+// still is how long an attempt has not been seen to move. A readout's pause should be over before its slices get hedges.
+func (d *Dispatcher) still(now time.Duration, a *attempt) time.Duration {
+	return now - a.advanced - d.timing.NoteEvery()/2
+}
+
+// stopped reports whether an attempt has stopped moving. A write shows no progress, and its builder leaves stores that stop.
+func (d *Dispatcher) stopped(now time.Duration, a *attempt) bool {
+	return a.seen.Stage != wire.Writing && d.still(now, a) > max(leastLate, d.timing.Patience, d.planner.Typical())
+}
+
 // late reports whether a new attempt is likely to finish before this one. That is so if this one has stopped moving, or has taken
 // twice the usual time, unless it is fetching at a pace that will soon bring the rest.
 func (d *Dispatcher) late(now time.Duration, a *attempt) bool {
-	usual, took := d.usual(a), now-a.given-a.excused
-	still := now - a.advanced - d.timing.NoteEvery()/2 // a readout's pause should be over before its slices get hedges
-	if a.seen.Stage != wire.Writing && still > max(leastLate, d.timing.Patience, d.planner.Typical()) {
+	if d.stopped(now, a) {
 		return true
 	}
+	usual, took, still := d.usual(a), now-a.given-a.excused, d.still(now, a)
 	fetched := float64(a.seen.Bytes) / d.planner.Bytes(&a.plan)
 	closing := a.seen.Stage == wire.Fetching && still < 2*d.timing.NoteEvery() && float64(took)*(1-fetched) < float64(usual)*fetched
 	return took > 2*usual && !closing
@@ -100,16 +128,23 @@ func (d *Dispatcher) due(now time.Duration, a *attempt) bool {
 // payForHedge decides whether a late attempt gets a hedge. Another builder is likely to be quicker if it has finished a slice
 // that was given well after this one. Otherwise all may be waiting for the same readout or stores, and hedges would only add
 // to that queue. While the beam waits for the site, only a slice that is due gets one, since that counts as beam. If there is no later slice to tell by, one hedge finds out.
+//
+// Spilled events have no deadline, so an advancing slice of them is not begun again for its age alone. The other
+// builder's slice must have been much quicker for its size, and probes become rarer the longer such slices take.
 func (d *Dispatcher) payForHedge(now time.Duration, a *attempt) bool {
 	c, elsewhere := &d.copies, len(d.builders.ranking) > 1
-	if elsewhere && c.newest > a.given+d.usual(a)/2 && (c.budget >= 1 && !d.planner.Queueing() || d.due(now, a)) {
+	patient, took := a.plan.Spilled && !d.stopped(now, a), now-a.given-a.excused
+	overtaken := c.newest > a.given+d.usual(a)/2 && (!patient || took > 2*c.afresh(a))
+	if elsewhere && overtaken && (c.budget >= 1 && !d.planner.Queueing() || d.due(now, a)) {
 		c.budget = max(c.budget-1, 0)
 		return true
 	}
 	quiet := len(d.fresh)+len(d.again) == 0 && now-c.given > d.timing.Patience/2
-	if now < c.probeAt || (!quiet || !elsewhere) && now-a.advanced < probeEvery {
+	if now < c.probeAt || patient && now < c.backlogProbeAt || (!quiet || !elsewhere) && now-a.advanced < probeEvery {
 		return false
 	}
-	c.probeAt = now + probeEvery
+	if c.probeAt = now + probeEvery; patient {
+		c.backlogProbeAt = now + min(2*took, rarestProbe)
+	}
 	return true
 }

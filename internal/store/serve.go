@@ -158,7 +158,7 @@ func (c *session) read(ctx context.Context, request storewire.Request, u urgency
 		if err != nil {
 			return err
 		}
-		return c.socket.(*link.Socket).WriteSpan(reply.Append(buffer[:0]), cached)
+		return c.socket.(*link.Socket).WriteSpan(reply.Append(buffer[:0]), cached, sendTimeout)
 	}
 	if err := c.reply(storewire.OK, int64(len(copied))); err != nil {
 		return err

@@ -56,6 +56,9 @@ type appender struct {
 	life   time.Duration // from the first byte
 	endsAt time.Time     // zero until that has come
 	graced bool
+	// extended means that the segment's life is over and its first parcel is still arriving. It then ends with that
+	// parcel, at a fence, or when no byte has come for as long as its life. It has no whole parcel, so nothing waits for it.
+	extended bool
 	fences uint64 // how many the store had had when the writer was told of the segment
 
 	acked    int64
@@ -111,7 +114,7 @@ func (a *appender) moreIsWaiting() bool {
 
 // take accounts for n new bytes, and returns an error if the segment must end.
 func (a *appender) take(now time.Time, n int) error {
-	if a.endsAt.IsZero() {
+	if a.endsAt.IsZero() || a.extended {
 		a.open.Announce() // so a round that begins after the check waits for the segment
 		// A retired store may already have told the ledger that it is empty, and a fenced one that it has offered all.
 		if a.syncState.Retired() || a.syncState.Fences() != a.fences {
@@ -125,12 +128,20 @@ func (a *appender) take(now time.Time, n int) error {
 		return err
 	}
 	switch over := !now.Before(a.endsAt); {
-	case a.open.Ended() || over && a.graced:
+	case a.open.Ended(), a.extended && a.open.Committed() > 0:
 		return storewire.Ended
-	case a.endsAt.IsZero():
-		a.endsAt = now.Add(a.life)
-	case over:
+	case a.endsAt.IsZero(), a.extended && n > 0:
+		a.endsAt, a.graced = now.Add(a.life), false
+	case !over:
+	case !a.graced:
 		a.endsAt, a.graced = now.Add(sealGrace), true
+	case a.extended, a.open.Committed() > 0:
+		return storewire.Ended
+	default:
+		a.endsAt, a.graced, a.extended = now.Add(a.life), false, true
+	}
+	if a.extended {
+		a.open.Withdraw()
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package storeclient
 
 import (
 	"context"
+	"errors"
 	"math"
 	"sync"
 	"time"
@@ -34,31 +35,33 @@ func (w *Writer) startLeg(open placement.Action) *leg {
 		Length: int(min(open.Need, math.MaxInt32)), Life: w.machine.Life(),
 	}
 	w.running.Go(func() {
-		w.listen(ctx, l, store, request)
-		w.report(func(now time.Duration) { w.machine.Broke(now, l.id) })
+		end := w.machine.Broke
+		if errors.Is(w.listen(ctx, l, store, request), storewire.Ended) {
+			end = w.machine.Sealed
+		}
+		w.report(func(now time.Duration) { end(now, l.id) })
 	})
 	return l
 }
 
-// listen opens the leg, and passes on its replies until it ends. The reason for the end does not matter, since the
-// remedy is always another store.
-func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request storewire.Request) {
+// listen opens the leg, and passes on its replies until it ends. It returns the reason for the end.
+func (w *Writer) listen(ctx context.Context, l *leg, node site.Node, request storewire.Request) error {
 	store, err := w.client.dial(ctx, node)
 	if err != nil {
-		return
+		return err
 	}
 	store.clock.AfterFunc(ctx, store.close)
 	if tcp, ok := store.socket.(*link.Socket); ok {
 		w.client.restrain(tcp)
 	}
-	if store.SendRequest(request) != nil {
-		return
+	if err := store.SendRequest(request); err != nil {
+		return err
 	}
 	w.running.Go(func() { l.send(ctx, store) })
 	for {
 		reply, err := store.Reply()
 		if err != nil {
-			return
+			return err
 		}
 		w.report(func(now time.Duration) {
 			if reply.Bytes > 0 {

@@ -34,7 +34,10 @@ func (c *Client) Put(ctx context.Context, kind segment.Kind, name uint64, write 
 // PutChecked is Put for a segment that a store may spend that long checking before it seals it.
 func (c *Client) PutChecked(ctx context.Context, kind segment.Kind, name uint64, check time.Duration, write func(add func(*parcel.Parcel) error) error) (segment.ID, []string, error) {
 	for attempt := 1; ; attempt++ {
-		p := put{client: c, check: check, id: segment.ID{Kind: kind, Name: name}}
+		p := put{client: c, check: check, id: segment.ID{Kind: kind, Name: name}, stepBytes: 2 * putBatchBytes}
+		if attempt > 1 { // a slow store has been left once, so the next is waited for as long as it takes bytes
+			p.stepBytes = storewire.StepBytes
+		}
 		err := p.run(ctx, time.Duration(attempt)*putOpenTimeout, write)
 		switch {
 		case err == nil:
@@ -59,6 +62,8 @@ type put struct {
 	check   time.Duration
 	stores  []*conn
 	failure error // of the stores, as opposed to the caller's
+	// stepBytes is how much a store must take within answerTimeout.
+	stepBytes int
 }
 
 func (p *put) run(ctx context.Context, openTimeout time.Duration, write func(add func(*parcel.Parcel) error) error) error {
@@ -154,7 +159,7 @@ func (p *put) openOne(ctx context.Context, node site.Node, timeout time.Duration
 
 // send sends a batch to the two stores in alternating pieces, so that both work at once. It returns the batch emptied.
 func (p *put) send(batch []byte) []byte {
-	for piece := range slices.Chunk(batch, 2*putBatchBytes) {
+	for piece := range slices.Chunk(batch, p.stepBytes) {
 		p.each(func(store *conn) error {
 			store.allow(answerTimeout)
 			_, err := store.socket.Write(piece)

@@ -105,6 +105,7 @@ func (pl *Planner) Measure(now time.Duration, a *Attempt, r wire.Result) (own, u
 	if r.Ending == wire.Durable && !a.Silenced && !a.Trial {
 		f.typical, f.pace = smooth(cmp.Or(f.typical, took), took), f.paced.smooth(cmp.Or(f.pace, float64(own)/cost), float64(own), cost)
 		f.waited, f.writing = smooth(f.waited, min(r.Waited, took)), smooth(f.writing, min(r.Writing, took))
+		pl.learnWritePace(now, a, r)
 	}
 	return own, time.Duration(f.pace * cost), true
 }

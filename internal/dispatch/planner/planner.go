@@ -79,6 +79,7 @@ type Planner struct {
 	trend     trend
 	sizer     sizer
 	sliceSize sliceSize
+	writePace writePace
 	memory    memory
 	lags      []lag // by readout
 	// sweeping counts the recent reports that named many readouts as laggards.

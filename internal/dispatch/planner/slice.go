@@ -45,6 +45,9 @@ func (pl *Planner) Plan(now time.Duration, r ids.Range, age time.Duration, again
 	s.each, s.Level, s.Early = s.step.work(pl.ladder.levels), s.step.level, s.step.early
 	s.ParkBusy = s.step.parking == parkBusy || s.step.early && s.step.parking == parkAll
 	size := pl.sliceEvents(sliceBytes, s.each)
+	if s.Spilled {
+		size = min(size, pl.mostSpilled())
+	}
 	// A retry is quicker in two halves, but those cost the readouts twice the messages.
 	if s.Halved = again && pl.sharedBusy < 1; s.Halved && float64(size)*pl.sizer.eventBytes >= splitBytes {
 		if size = (size + 1) / 2; r.Len() <= size+size/4 {

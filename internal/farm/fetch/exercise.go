@@ -28,8 +28,7 @@ func (r *receiver) exercise(ctx context.Context) error {
 // retry has a link that has stalled carry a few full packets. They take no room in the window, since they may never
 // come, and stage two's reads would wait behind them.
 func (r *receiver) retry(segmentBytes int) error {
-	const packets = 3
-	return r.carry(packets * max(segmentBytes, ethernetSegment))
+	return r.carry(leastPackets * max(segmentBytes, ethernetSegment))
 }
 
 func (r *receiver) carry(padding int) error {

@@ -20,9 +20,11 @@ import (
 )
 
 const (
-	// stallTimeout is how long a readout may owe an answer before its connection is made anew.
+	// stallTimeout is how long a readout may owe an answer, and send next to nothing, before its connection is made anew.
 	// It is long, since dropping the links to a readout that is merely overloaded wastes all that it has sent.
 	stallTimeout = 3 * time.Second
+	// leastPackets is how many full packets a link must carry within stallTimeout to count as working.
+	leastPackets = 3
 	// indexEntryBytes is what a piece spends on each event besides its record.
 	indexEntryBytes = 4
 )
@@ -88,7 +90,7 @@ func (f *Fetcher) Run(ctx context.Context) {
 		f.change(func() {
 			f.windowBytes.Set(float64(f.window.limit()))
 			for _, s := range f.sources {
-				if len(s.granted) > 0 && time.Since(s.owingSince) > stallTimeout {
+				if s.hasStalled(time.Now()) {
 					s.stalled = true
 					_ = s.conn.Close()
 				}

@@ -186,5 +186,6 @@ func (r *receiver) answered() {
 	r.chargeTrickle(&s.granted[0])
 	r.free(&s.granted[0])
 	s.lag.answered(r.ran(), s.granted[0].ranAt(), r.piece.Answer)
-	s.granted, s.owingSince = s.granted[1:], time.Now()
+	s.granted = s.granted[1:]
+	s.oweFrom(time.Now())
 }

@@ -27,7 +27,8 @@ type source struct {
 	address    site.Node    // Node, or the spare that stands in for it
 	conn       *link.Socket // nil while there is none
 	granted    []Request    // in the order of their answers
-	owingSince time.Time
+	owingSince time.Time    // when it began to owe an answer, or last made headway with one
+	owingFrom  int64        // the bytes that had been received by then
 	stalled    bool // its last connection was closed for that, and none has carried padding since
 	inFlight   int  // the most bytes that conn can have on their way, or 0 if it is not throttled
 	unsent     []byte
@@ -45,10 +46,22 @@ func (s *source) grant(r Request, maxBytes int, pack bool) {
 	}
 	g.MaxBytes, g.Pack, s.told = maxBytes, pack, id
 	if len(s.granted) == 0 {
-		s.owingSince = time.Now()
+		s.oweFrom(time.Now())
 	}
 	s.granted = append(s.granted, r)
 	s.unsent = g.Append(s.unsent)
+}
+
+func (s *source) oweFrom(now time.Time) { s.owingSince, s.owingFrom = now, s.lag.received.Load() }
+
+// hasStalled reports whether the connection should be made anew. A piece that keeps arriving is waited for however
+// long it takes, since the readout has the only copy. That holds only while some job still needs the link.
+func (s *source) hasStalled(now time.Time) bool {
+	needed := func(r Request) bool { return !r.job.step.over }
+	if s.lag.received.Load()-s.owingFrom >= leastPackets*ethernetSegment && slices.ContainsFunc(s.granted, needed) {
+		s.oweFrom(now)
+	}
+	return len(s.granted) > 0 && now.Sub(s.owingSince) > stallTimeout
 }
 
 // bytesOf is the mean size of what a request asks for of each event.

@@ -43,7 +43,8 @@ const (
 	// events. The first reply says that the file exists durably. The rest of the
 	// connection is the writer's records, and a reply after each sync, whose Bytes
 	// is how many of them are durable. The store seals the whole parcels when the
-	// connection ends, or Life after the first byte.
+	// connection ends, or Life after the first byte, and then replies Ended. It waits beyond
+	// Life only for a first parcel that is still arriving.
 	Append Op = 1 + iota
 	// Put opens a segment that is kept only if the writer's end mark comes. There
 	// is a reply at once, whose Bytes is the disk's room outside its reserve, and

@@ -63,15 +63,13 @@ func greet(conn net.Conn, hello Hello) (found site.Node, _ error) {
 	return ReadJSON[site.Node](NewReader(io.MultiReader(bytes.NewReader(head), rest)), KindGreeting)
 }
 
-// Send writes frames, or fails if the peer does not take them in time.
+// Send writes frames, or fails if the peer takes none of their bytes for as long as timeout.
 func Send(conn net.Conn, frames []byte, timeout time.Duration) error {
-	if err := conn.SetWriteDeadline(time.Now().Add(timeout)); err != nil {
-		return err
-	}
-	if _, err := conn.Write(frames); err != nil {
-		return err
-	}
-	return conn.SetWriteDeadline(time.Time{})
+	return link.WriteSteadily(conn, timeout, func() (int, error) {
+		n, err := conn.Write(frames)
+		frames = frames[n:]
+		return n, err
+	})
 }
 
 // Outbox sends frames in order without ever blocking those who post them.

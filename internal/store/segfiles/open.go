@@ -150,6 +150,14 @@ func (d *OpenSegment) Announce() {
 	}
 }
 
+// Withdraw undoes Announce, until the next byte. The segment must hold no whole parcel that is still to be sealed.
+func (d *OpenSegment) Withdraw() {
+	if d.opened {
+		d.opened = false
+		d.files.Observer.Closed(d.path)
+	}
+}
+
 // Advance takes n bytes that were put in Space. After ErrFull or
 // segment.ErrDamaged the parcels before the refused record can be synced and sealed.
 func (d *OpenSegment) Advance(n int) error {
@@ -327,7 +335,5 @@ func (d *OpenSegment) close() {
 
 func (d *OpenSegment) forget() {
 	d.files.room.add(-d.charged)
-	if d.opened {
-		d.files.Observer.Closed(d.path)
-	}
+	d.Withdraw()
 }

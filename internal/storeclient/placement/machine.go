@@ -46,7 +46,7 @@ type Verb uint8
 
 const (
 	// Open connects Leg to Store for segment Name, if it has room for Need bytes.
-	// Report each reply with Acked, and the connection's end with Broke.
+	// Report each reply with Acked, and the connection's end with Sealed or Broke.
 	Open Verb = iota
 	// Send queues Parcel on Leg.
 	Send
@@ -74,6 +74,8 @@ type parcel struct {
 	home      *pair // the pair expected to confirm it, if any
 	sent      bool
 	confirmed bool
+	sentAt    time.Duration // to its latest home
+	outlasted int           // how many pairs have reached the end of their life without confirming it
 }
 
 type leg struct {
@@ -85,6 +87,8 @@ type leg struct {
 	since time.Duration // its last progress, or when it was last given work while idle
 	// lastResort means that the store was drained already when the leg was opened.
 	lastResort bool
+	// sealed means that the store has ended its copy, and has acknowledged all that the pair still waits for.
+	sealed bool
 }
 
 type sending struct {
@@ -99,12 +103,21 @@ type pair struct {
 	began   time.Duration // when it got its first parcel
 	waiting []sending     // not yet acknowledged on both legs
 	homes   int           // unconfirmed parcels whose home it is
+	// The pair's pace was last reviewed at reviewedAt, or it began then. Both legs had synced reviewed bytes.
+	reviewedAt time.Duration
+	reviewed   int64
 }
+
+// synced is how many bytes both legs have acknowledged.
+func (l *pair) synced() int64 { return min(l.legs[0].acked, l.legs[1].acked) }
+
+// owes reports whether a leg has work.
+func (l *pair) owes(g *leg) bool { return g.acked < l.sent && !g.sealed }
 
 // silence is the longest that a leg has had work and made no progress.
 func (l *pair) silence(now time.Duration) (longest time.Duration) {
 	for _, g := range l.legs {
-		if g.acked < l.sent {
+		if l.owes(g) {
 			longest = max(longest, now-g.since)
 		}
 	}
@@ -131,6 +144,10 @@ type Machine struct {
 	first    uint64   // its number
 	unplaced int
 	held     int64 // the size of the oldest parcel that the current pair has no room for
+	// needsEmpty means that a parcel waits for a pair in which it would be the first.
+	needsEmpty bool
+	// usual is how long the stores took over the last parcel with events.
+	usual time.Duration
 
 	wasHeld            bool // held was above 0 at the last Tick
 	heldSince, heldFor time.Duration
@@ -193,7 +210,7 @@ func (m *Machine) Acked(now time.Duration, id Leg, synced int64, room Room) {
 	if synced > g.acked {
 		m.patience.observe(now, now-g.since)
 		g.acked, g.since = synced, now
-		m.confirm(l)
+		m.confirm(now, l)
 	}
 	m.Tick(now)
 }
@@ -208,7 +225,7 @@ func (m *Machine) Broke(now time.Duration, id Leg) {
 	if m.next != nil && l == &m.next.pair {
 		m.dropLegs(l, func(other *leg) bool { return other == g })
 	} else {
-		m.end(l)
+		m.abandon(now, l)
 		m.putOffOpening(now)
 	}
 	m.Tick(now)
@@ -239,10 +256,13 @@ func (m *Machine) unconfirmed(number uint64) *parcel {
 
 // confirm settles the parcels that both legs of l have synced, even if they have
 // since been sent elsewhere.
-func (m *Machine) confirm(l *pair) {
-	synced, n := min(l.legs[0].acked, l.legs[1].acked), 0
+func (m *Machine) confirm(now time.Duration, l *pair) {
+	synced, n := l.synced(), 0
 	for ; n < len(l.waiting) && l.waiting[n].end <= synced; n++ {
 		if p := m.unconfirmed(l.waiting[n].parcel); p != nil {
+			if p.parks && p.home == l {
+				m.usual = now - p.sentAt
+			}
 			m.evict(p)
 			m.unplaced--
 			p.confirmed = true
@@ -293,6 +313,3 @@ func (m *Machine) end(l *pair) {
 		m.current = nil
 	}
 }
-
-// Life is how long after its first byte the stores are to seal a segment that this writer has not ended.
-func (m *Machine) Life() time.Duration { return m.sealAfter*3/2 + MaxPatience }

@@ -15,6 +15,7 @@ func (m *Machine) Idle() bool {
 
 // Tick acts on the passing of time. Every other event ends with it.
 func (m *Machine) Tick(now time.Duration) {
+	m.reviewOldPairs(now)
 	m.send(now)
 	patience := m.patience.limit(now)
 	silence := m.suspect(now, patience/2)
@@ -60,7 +61,7 @@ func (m *Machine) timeHold(now time.Duration) {
 // expired reports whether the current pair is due to be replaced.
 func (m *Machine) expired(now time.Duration) bool {
 	l := m.current
-	return l.sent >= SegmentBytes(m.sealAfter) || l.sent > 0 && now-l.began >= m.sealAfter ||
+	return m.needsEmpty || l.sent >= SegmentBytes(m.sealAfter) || l.sent > 0 && now-l.began >= m.sealAfter ||
 		!m.stores.wanted(l.legs[0]) || !m.stores.wanted(l.legs[1])
 }
 
@@ -72,7 +73,7 @@ func (m *Machine) suspect(now, limit time.Duration) (longest time.Duration) {
 		}
 		longest = max(longest, l.silence(now))
 		for _, g := range l.legs {
-			if g.acked < l.sent && now-g.since >= limit {
+			if l.owes(g) && now-g.since >= limit {
 				m.stores.avoid(now, g.store)
 			}
 		}
@@ -103,16 +104,18 @@ func (m *Machine) move(now time.Duration, a, b *leg, patience time.Duration) {
 // send gives unplaced parcels to the current pair. Those with events go in order
 // and wait for room; those without pass them.
 func (m *Machine) send(now time.Duration) {
-	m.held = 0
+	m.held, m.needsEmpty = 0, false
 	l := m.current
 	if l == nil {
 		return
 	}
 	for i := 0; m.unplaced > 0 && i < len(m.parcels) && l.sent < SegmentBytes(m.sealAfter); i++ {
 		switch p := &m.parcels[i]; {
-		case p.confirmed || p.home != nil || p.parks && m.held > 0:
+		case p.confirmed || p.home != nil || p.parks && (m.held > 0 || m.needsEmpty):
 		case p.parks && p.bytes > l.room():
 			m.held = p.bytes
+		case l.sent > 0 && m.mayOutlast(p):
+			m.needsEmpty = true
 		default:
 			m.sendOne(now, l, p, m.first+uint64(i))
 		}
@@ -121,7 +124,7 @@ func (m *Machine) send(now time.Duration) {
 
 func (m *Machine) sendOne(now time.Duration, l *pair, p *parcel, number uint64) {
 	if l.sent == 0 {
-		l.began = now
+		l.began, l.reviewedAt = now, now
 	}
 	for _, g := range l.legs {
 		if g.acked == l.sent {
@@ -136,7 +139,7 @@ func (m *Machine) sendOne(now time.Duration, l *pair, p *parcel, number uint64) 
 	l.waiting = append(l.waiting, sending{number, l.sent})
 	l.homes++
 	m.unplaced--
-	p.home, p.sent = l, true
+	p.home, p.sent, p.sentAt = l, true, now
 }
 
 // retire closes old pairs that are done, or of no more use. One that is done is

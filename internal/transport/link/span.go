@@ -3,6 +3,7 @@ package link
 import (
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -46,8 +47,18 @@ func ReadSpan(file syscall.Conn, offset int64, bytes int) *Span {
 // Close lets go of whatever has not been sent.
 func (s *Span) Close() { s.pipe.release(s.bytes == 0) }
 
-// WriteSpan writes head and then the span, which it does not copy. It waits like Write.
-func (s *Socket) WriteSpan(head []byte, span *Span) error {
+// WriteSpan writes head and then the span, which it does not copy. It fails if the peer takes nothing for as long as patience.
+func (s *Socket) WriteSpan(head []byte, span *Span, patience time.Duration) error {
+	return WriteSteadily(s, patience, func() (int, error) {
+		before := len(head) + span.bytes
+		var err error
+		head, err = s.writeSpan(head, span)
+		return before - len(head) - span.bytes, err
+	})
+}
+
+// writeSpan waits like Write, and returns what is left of head.
+func (s *Socket) writeSpan(head []byte, span *Span) ([]byte, error) {
 	var errno syscall.Errno
 	err := s.raw.Write(func(fd uintptr) (over bool) {
 		for errno = 0; errno == 0 && len(head)+span.bytes > 0; {
@@ -65,5 +76,5 @@ func (s *Socket) WriteSpan(head []byte, span *Span) error {
 	if err == nil && errno != 0 {
 		err = os.NewSyscallError("splice", errno)
 	}
-	return err
+	return head, err
 }

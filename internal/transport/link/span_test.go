@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 )
 
 func TestASpanOfAFileIsSentWholeOrNotTakenAtAll(t *testing.T) {
@@ -37,7 +38,7 @@ func TestASpanOfAFileIsSentWholeOrNotTakenAtAll(t *testing.T) {
 			defer func() { _ = near.Close() }()
 			for range spans {
 				span := ReadSpan(file, 4099, size)
-				if err := near.WriteSpan([]byte("head"), span); err != nil {
+				if err := near.WriteSpan([]byte("head"), span, time.Minute); err != nil {
 					t.Error(err)
 				}
 				span.Close()
