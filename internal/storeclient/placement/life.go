@@ -71,10 +71,18 @@ func (m *Machine) reviewOldPairs(now time.Duration) {
 		}
 		for _, g := range l.legs {
 			if g.acked == l.synced() {
-				m.stores.avoid(now, g.store)
+				m.leave(now, g.store)
 			}
 		}
 		m.abandon(now, l)
+	}
+}
+
+// leave keeps further parcels from a slow store, which may be in the current pair too.
+func (m *Machine) leave(now time.Duration, slow Store) {
+	m.stores.avoid(now, slow)
+	if m.current != nil && slices.ContainsFunc(m.current.legs, func(g *leg) bool { return g.store == slow }) {
+		m.current = nil
 	}
 }
 
