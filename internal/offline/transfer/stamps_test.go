@@ -1,6 +1,8 @@
 package transfer_test
 
 import (
+	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"strings"
@@ -8,7 +10,11 @@ import (
 
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/releasestore"
+	"valmont.example/kestrel/internal/releasestore/releasetest"
+	"valmont.example/kestrel/internal/selection/release"
 )
 
 // newStampingBucket behaves as SeaweedFS does.
@@ -82,6 +88,47 @@ func TestAMoverWritesAgainWhatItHasSeenUnderARule(t *testing.T) {
 			b.setRule(false)
 			r.must(free())
 			r.wantNoStamps(b)
+		})
+	}
+}
+
+func TestAReleaseIsWrittenAgainOnceEvenIfTheSiteHasLostIt(t *testing.T) {
+	for name, siteHasIt := range map[string]bool{"from the site": true, "from the bucket": false} {
+		t.Run(name, func(t *testing.T) {
+			r, b := newRig(t), newStampingBucket(t)
+			local := releasetest.Seal(t, t.TempDir(), map[string][]byte{"program": make([]byte, 2000)})
+			useCache := func(has bool) {
+				r.Reader.Releases = releasestore.NewCache(releasestore.CacheConfig{Folder: t.TempDir(), Origin: func(ctx context.Context, _ release.Hash, into *releasestore.Draft) error {
+					if !has {
+						return releasestore.ErrLost
+					}
+					return local.CopyTo(ctx, into)
+				}})
+			}
+			useCache(true)
+			b.setRule(true)
+			_, err := r.toBucket(b, false)
+			r.must(err)
+			var m manifest.Manifest // gets a menu that names the release, which the next transfer then copies
+			r.must(json.Unmarshal(b.files["run-1/manifest.json"], &m))
+			m.Menus.Add("own", []byte("name: own\nrelease: "+local.Hash()+"\nstreams: {s: {priority: protected}}\nlines: [{name: all, stream: s}]\n"))
+			b.files["run-1/manifest.json"], err = m.Encode()
+			r.must(err)
+			_, err = r.toBucket(b, false)
+			r.must(err)
+			b.setRule(false)
+			useCache(siteHasIt)
+
+			c := r.config(true)
+			c.To, c.Control = b.url, trusting{}
+			freer, err := r.newFreer([]transfer.Config{c})
+			r.must(err)
+			for block := range 3 {
+				r.must(freer.Free(r.Context(), []model.Block{r.Block(block)}))
+			}
+			if r.wantNoStamps(b); b.versions["run-1/"+releasestore.TarName(local.Hash())] != 2 {
+				t.Errorf("the files were written %v times", b.versions)
+			}
 		})
 	}
 }
