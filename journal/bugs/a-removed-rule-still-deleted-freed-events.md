@@ -8,6 +8,8 @@
 
 **The same mistake elsewhere.** On that server, a rule that is disabled or narrowed goes on stamping even new files. So SeaweedFS gets no only copy while the bucket has any rule, and an unknown server gets none under a disabled rule. The refusal says how to mend the bucket.
 
-**Tests.** `TestACommandWritesAgainWhatARemovedRuleMayHaveStamped`, `TestAMoverWritesAgainWhatItHasSeenUnderARule`, `TestNothingIsFreedIfARuleComesWhileFilesAreWrittenAgain` and `TestAWitnessVouchesOnlyForWhatWasWrittenWhileItWatched` failed without the fix. `TestEventsAreFreedIntoALockedBucketAndNotIntoAnExpiringOne` now asks a real SeaweedFS for the stamps. It used to free beside a rule for another prefix, and now expects a refusal there until the rules are deleted.
+**Tests.** `TestACommandWritesAgainWhatARemovedRuleMayHaveStamped`, `TestAMoverWritesAgainWhatItHasSeenUnderARule`, `TestNothingIsFreedIfARuleComesWhileFilesAreWrittenAgain` and `TestAWitnessVouchesOnlyForWhatWasWrittenWhileItWatched` failed without the fix. `TestAReleaseIsWrittenAgainOnceEvenIfTheSiteHasLostIt` covers releases. `TestEventsAreFreedIntoALockedBucketAndNotIntoAnExpiringOne` now asks a real SeaweedFS for the stamps. It used to free beside a rule for another prefix, and now expects a refusal there until the rules are deleted.
+
+**On real processes** with that server, no only copy kept a stamp in any of three cases: a mover of this program took over 14 files that `52283076` had written under a rule; a rule stood for a second while a run waited to be freed; and a rule was narrowed. With no rule and `free: true`, none of 13 files was written again.
 
 **Cost.** On a server that is not known, a file that is freed later than it was copied is usually uploaded and read back once more, and a bucket with versions keeps both uploads. A process that may free there asks for the rules once a second while it works.
