@@ -114,6 +114,18 @@ func newRunNextCommand(o *options) *cobra.Command {
 	return cmd
 }
 
+// noticeAwaitedFeeders says what a stopped run still waits for. The stop has succeeded, so a failure to ask is no error.
+func noticeAwaitedFeeders(cmd *cobra.Command, c *connection, info model.RunInfo) {
+	status, _ := c.Control.Status(cmd.Context())
+	for _, alarm := range status.Alarms {
+		if alarm.Name == "feeder_stalled" || alarm.Name == "readout_awaited" {
+			notice(cmd, "%s", alarm.Message)
+		}
+	}
+	notice(cmd, "warning: the last blocks of run %d stay open until its feeders return. "+
+		"A mask, `kestrel run stop --force` or the next `kestrel run start` ends that wait, and gives up the events that they hold", info.Number)
+}
+
 // noticeHeldEvents says if a run's last events wait for its feeders. The stop has succeeded, so a failure to ask is no error.
 func noticeHeldEvents(cmd *cobra.Command, c *connection, info model.RunInfo) {
 	if !info.External {
@@ -131,7 +143,8 @@ func newRunStopCommand(o *options) *cobra.Command {
 		Use:   "stop",
 		Short: "End the run, and its fill, at a block boundary",
 		Long: "End the fill at a block boundary, and wait until its last run has ended. Stage two goes on with its backlog.\n" +
-			"The run gets every event from before the command, so the stop waits for feeders that lag or are away.",
+			"The run gets every event from before the command, so the stop waits for feeders that lag or are away.\n" +
+			"If they send nothing for 30 s the command returns, and the run stays open for them until the next start or a forced stop.",
 		Args: cobra.NoArgs,
 		RunE: o.connected(func(cmd *cobra.Command, c *connection, _ []string) error {
 			stop := rpc.AsOneCommand(cmd.Context())
@@ -166,10 +179,13 @@ func newRunStopCommand(o *options) *cobra.Command {
 				}
 				info, tail = runs[at], describeTail(runs[at], runs[at+1:])
 				undrained := func(r model.RunInfo) bool { return r.Fill == info.Fill && !r.Drained }
-				return info.Ended && (!drain || !slices.ContainsFunc(runs, undrained)), nil
+				return info.Ended && (!drain || !slices.ContainsFunc(runs, undrained)) || info.AwaitsFeeders && !info.Forced && !drain, nil
 			})
 			if err != nil {
 				return err
+			} else if info.AwaitsFeeders {
+				noticeAwaitedFeeders(cmd, c, info)
+				return o.say(cmd, info.ForRunControl(), "run %d is stopped, and awaits its feeders: %d events in %d blocks so far", info.Number, info.IDs.Len(), info.Blocks)
 			} else if run.Ended && !drain && rpc.EffectOf(cmd.Context()).NothingToDo() { // a try whose answer was lost may have ended it
 				return o.sayNothingToDo(cmd, info, fmt.Sprintf("run %d has ended already", info.Number))
 			}
@@ -231,6 +247,7 @@ func newRunListCommand(o *options) *cobra.Command {
 				return err
 			}
 			for i := range runs { // a finished run's row changes only if there is news of it, and `lumi` shows how far the check has got
+				runs[i] = runs[i].ForRunControl()
 				runs[i].Flags.Checking, runs[i].Flags.Checked = false, 0
 			}
 			return printRows(o, cmd, runs, "RUN\tSTATE\tSTART\tEVENTS\tSAVED\tINCOMPLETE\tDEAD TIME\tBLOCKS\tCOMPLETE\tDAMAGED\tFILL\tCOPIED\tFREED\tSTARTED BY", func(r model.RunInfo) []any {
@@ -254,6 +271,8 @@ func runState(r model.RunInfo) string {
 		return "end unknown"
 	case r.Drained:
 		return "done"
+	case r.AwaitsFeeders:
+		return "awaits feeders"
 	case r.Ended:
 		return "draining"
 	case r.Stop || r.Late:

@@ -26,7 +26,11 @@ var errNoMenuChosen = rpc.ErrConflict.With("nobody has chosen a menu for these b
 	"Name one with `kestrel run start --menu FILE`, or with `--menu reference` if the boards send the toy's payloads")
 
 func (l *leader) runs(c caller, _ rpc.None) ([]model.RunInfo, error) {
-	return read(l, c, (*ledger.Ledger).Runs)
+	runs, err := read(l, c, (*ledger.Ledger).Runs)
+	for i := range runs {
+		runs[i] = runs[i].ForRunControl()
+	}
+	return runs, err
 }
 
 func (l *leader) menus(c caller, _ rpc.None) ([]model.Menu, error) {

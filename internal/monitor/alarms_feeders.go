@@ -56,6 +56,9 @@ func feederAlarms(o *observation) {
 		alarm.Message = message + ". A feeder may still hold events from before the stop"
 		alarm.Action += " The stop waits for a feeder whose boards are not masked. If it is gone for good, `kestrel run stop --force` ends the run without the events that it holds."
 	}
+	if o.Run.AwaitsFeeders {
+		alarm.Action += " So does the next `kestrel run start`."
+	}
 	o.raise(alarm)
 }
 

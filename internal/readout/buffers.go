@@ -3,6 +3,7 @@ package readout
 import (
 	"context"
 	"math"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
@@ -106,12 +107,11 @@ func (b Buffers) Rewinding(fill ids.Fill) bool {
 	return h != nil && h.Rewinding()
 }
 
-// Lacking is part of follower.Buffers.
-func (b Buffers) Lacking(fill ids.Fill) ids.Set {
+// NotePause is part of follower.Buffers.
+func (b Buffers) NotePause(fill ids.Fill, lasted time.Duration) {
 	if h := b(fill); h != nil {
-		return h.Lacking()
+		h.NotePause(lasted)
 	}
-	return nil
 }
 
 // follow keeps a buffer open for each fill in the follower's state, until ctx ends.

@@ -99,7 +99,7 @@ func (d *duty) ready() (ready bool) {
 func (d *duty) nameLeftovers(beat *nodeapi.Heartbeat) {
 	state := d.state.Load()
 	beat.Leftovers, beat.FillsEnded = state.Leftovers(), state.Orders.Epoch().Ended
-	beat.Awaited, beat.HeldVersion = state.Awaited(), state.Orders.Version
+	beat.Awaited, beat.FedFill, beat.HeldVersion = state.Awaited(), state.FedFill(), state.Orders.Version
 }
 
 // holdUpStart marks a heartbeat as not ready while a new fill would cost events of the last one.
@@ -216,12 +216,6 @@ func (d *duty) stopOf(fill ids.Fill, _ int64) (stopBlock uint64, mayMark bool) {
 func (d *duty) mayDrop(fill ids.Fill, knownMasks int, below uint64) (may bool) {
 	d.act(func(f *follower.Follower, _ time.Time) { may = f.MayDrop(fill, knownMasks, below) })
 	return may
-}
-
-// mayEndUnfed implements MayEndUnfed in feed.Config.
-func (d *duty) mayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
-	d.act(func(f *follower.Follower, _ time.Time) { may, holdsUpStop = f.MayEndUnfed(fill) })
-	return may, holdsUpStop
 }
 
 // barred implements Barred in feed.Config.

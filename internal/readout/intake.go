@@ -106,7 +106,7 @@ func (in *intake) heed(regard wire.Regard, recent bool) {
 // amend says in a heartbeat whether there is a feeder and which events were lacked, and marks it as not ready, with the reason, if the boards could
 // not take a run.
 func (in *intake) amend(beat *nodeapi.Heartbeat) {
-	beat.Fed, beat.FedFill, beat.Lacked = in.boards.FedOverTCP(), in.boards.FedFill(), in.lacked.all()
+	beat.Fed, beat.Lacked = in.boards.FedOverTCP(), in.lacked.all()
 	if obstacle := in.program.obstacle(in.masked); obstacle != nil {
 		beat.Ready, beat.Obstacle = false, obstacle
 	}

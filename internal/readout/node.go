@@ -44,7 +44,7 @@ func Run(ctx context.Context, env node.Env) error {
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
 	r.intake.boards.StopOf = r.duty.stopOf
 	r.intake.boards.MayDrop = r.duty.mayDrop
-	r.intake.boards.MayEndUnfed, r.intake.boards.Barred = r.duty.mayEndUnfed, r.duty.barred
+	r.intake.boards.Barred = r.duty.barred
 	r.intake.boards.BeamTime = r.duty.beamTime
 	r.intake.boards.Resumable, r.intake.boards.Resume = r.duty.resumable, r.duty.resume
 	r.intake.boards.NoteOutage = r.duty.noteOutage

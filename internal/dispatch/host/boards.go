@@ -133,7 +133,7 @@ func (l *lead) dead(now time.Time, t *tracker, readout int) (_ nodeapi.DeadReado
 		unfed := (p.givenUp || f.Ended) && missed > l.stuckAfter() && s.firstUnreleased() >= f.NextID
 		return nodeapi.DeadReadout{Index: readout, For: missed, Unfed: true}, unfed
 	}
-	spillFill, memoryFill := l.fullest(now, t, spillPressure)
+	spillFill, memoryFill := l.fullest(now, t, t.pressureAtEnd(now))
 	pressed := l.skipped(readout) || l.callsForMask(now, readout, spillFill, memoryFill)
 	return nodeapi.DeadReadout{Index: readout, For: p.silence(now)}, pressed && s.unreached(now, readout) && now.Sub(l.outnumberedAt) > l.stuckAfter()
 }

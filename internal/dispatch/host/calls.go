@@ -103,7 +103,7 @@ func (l *lead) call(now time.Time, readout int, call *wire.Call) (next time.Dura
 	for _, t := range l.fills {
 		p.asked = append(p.asked, t.id)
 		about := wire.FillCall{
-			FillID: t.id, StopBlock: t.stop, Abandoned: t.abandoned, FromBlock: t.askFrom(), Count: count,
+			FillID: t.id, StopBlock: t.stop, Abandoned: t.abandoned, FromBlock: t.vote.Wanted(), Count: count,
 			Tenure: l.tenure, KnownMasks: len(t.ordered.Masks), KnownMenus: t.ordered.MenuChanges(), Clock: t.at(now),
 		}
 		if !call.Brief {

@@ -50,8 +50,10 @@ type tracker struct {
 	ordered *model.OpenFill
 	// late is nil unless the fill has ended in the ledger.
 	late *model.LateFill
-	// lateIDsSince is when a readout was first seen to have IDs past a late fill's end.
-	lateIDsSince time.Time
+	// stopSeen is when this dispatcher first reported on the fill's stop.
+	stopSeen time.Time
+	// someStillWait means that a readout with a say has not given up on the stopped fill's feeders (unfed.go).
+	someStillWait bool
 	dating
 	vote     marks.Vote
 	released ids.Set
@@ -65,7 +67,6 @@ type tracker struct {
 	readouts []follower
 	ballots  []*marks.Ballot // scratch
 	stamps   stamps
-	feeding  feeding
 	// answered is the newest of this node's orders under which a readout has answered, and inherited the same as of the last call of inherit.
 	answered, inherited model.Epoch
 	rate                meter
@@ -82,8 +83,6 @@ type follower struct {
 	placesSaved     bool          // likewise
 	dropped         wire.Missed   // likewise
 	unfed           bool          // likewise
-	overdue         bool          // likewise
-	resolved        bool          // likewise
 	lacked          ids.Set       // likewise
 	dropsAssumed    bool          // likewise
 	outages         wire.Outages  // likewise
@@ -97,9 +96,7 @@ type follower struct {
 	dating                        // by its clock; zero until it has said
 	answeredIn      time.Duration // how long that call took, by which the dating may be too early
 	moved           time.Time     // when its marks were last seen to move, or to be as far as any
-	// markedAt is when this dispatcher first heard its newest mark. markedLately means that was within stragglersWithin.
-	markedAt     time.Time
-	markedLately bool
+	markedAt        time.Time     // when this dispatcher first heard its newest mark
 }
 
 func newLead(n *Node, now time.Time) *lead {
@@ -175,7 +172,7 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 	l.endCall(now, p)
 	for _, t := range l.fills {
 		if slices.Contains(p.asked, t.id) && (t.late == nil || !l.node.orders.Epoch().After(status.Epoch)) {
-			l.relayStop(t, t.observe(now, called, readout, status, p.brief, l.givenUpOn(t, readout)))
+			l.relayStop(t, t.observe(now, called, readout, status, p.brief))
 			t.noteAnswer(readout)
 			if epoch := l.node.orders.Epoch(); !epoch.After(status.Epoch) {
 				t.answered = epoch
@@ -191,29 +188,26 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 
 // observe records what a readout's answer says about the fill. A readout that does not hold a late fill has nothing to
 // add to it.
-func (t *tracker) observe(now, called time.Time, readout int, status *wire.Status, brief, givenUpOn bool) (stopBlock uint64) {
+func (t *tracker) observe(now, called time.Time, readout int, status *wire.Status, brief bool) (stopBlock uint64) {
 	s, f := wire.FillStatus{FillProgress: wire.FillProgress{Ended: t.late != nil}}, &t.readouts[readout]
 	if i := slices.IndexFunc(status.Fills, func(s wire.FillStatus) bool { return s.FillID == t.id }); i >= 0 {
 		if s = status.Fills[i]; !called.IsZero() {
 			f.dating, f.answeredIn = dating{called.Add(-s.Clock.Beam), called.Add(-s.Clock.Age)}, now.Sub(called)
 		}
 	}
-	t.endIfGivenUpOn(now, f, &s, givenUpOn)
 	if !f.heard && f.Counts() {
 		t.foundNs = max(t.foundNs, min(s.BeamNs, int64(now.Sub(t.start))))
 	}
 	if s.BeamNs != f.BeamNs {
 		f.moved, f.markedAt = now, now
 	}
-	f.markedLately = now.Sub(f.markedAt) < stragglersWithin
 	if t.release(s.Released); brief {
 		s.Released = f.Released
 	}
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
 	f.outages, f.dropsAssumed, f.places, f.placesSaved = s.Outages, s.DropsAssumed, s.Places, s.PlacesSaved
-	f.overdue, f.resolved = s.Overdue, s.Resolved
-	f.unfed, f.lacked, f.Ended = s.Unfed, s.Lacked, s.Ended && (!s.Unfed || !t.fedPast(f))
+	f.unfed, f.lacked, f.Ended = s.Unfed, s.Lacked, s.Ended && (!s.Unfed || !t.someStillWait)
 	return s.StopBlock
 }
 
@@ -326,7 +320,7 @@ func (l *lead) due() *tracker {
 func (l *lead) count(now time.Time, t *tracker) (consistent bool) {
 	t.ballots = t.ballots[:0]
 	l.mute(t)
-	l.noteFed(now, t)
+	l.noteUnfed(t)
 	var furthestNs int64
 	awaited, ended, stuckBefore := false, false, now.Add(-l.stuckAfter())
 	for i := range t.readouts {

@@ -17,6 +17,9 @@ const (
 	unspilledPressed = 0.55
 	// Events that are already in the spills go on waiting for a stuck readout, until a spill is this full.
 	spillNeeded = 0.95
+	// endedWaitsFor is how long events that cannot be spilled wait for a silent readout at a fill's end, before its mask is
+	// asked for. If no feeder is waited for, they are then built without it.
+	endedWaitsFor = 30 * time.Second
 	// mostUnnoticed is how long a stuck readout may go without an alarm, however large the buffer.
 	mostUnnoticed = 2 * time.Second
 )
@@ -152,8 +155,11 @@ func (l *lead) judgePeers(now time.Time) {
 	if l.unsure = outnumbered || !l.node.turn.Leading(now); outnumbered {
 		l.outnumberedAt = now // when a cut heals, the rest do not all answer at once
 	}
-	spillFill, memoryFill := l.fullest(now, t, lackOfRoom)
-	spillIfSilent, _ := l.fullest(now, t, spillPressure)
+	spillFill, memoryFill := l.fullest(now, t, t.lackOfRoom)
+	spillIfSilent := spillFill
+	if t != nil && (!t.ordered.External || t.ordered.Forced) { // no feeder's events are waited for
+		spillIfSilent, _ = l.fullest(now, t, t.pressureAtEnd(now))
+	}
 	sure := !l.unsure && now.Sub(l.outnumberedAt) > l.stuckAfter()
 	// Whatever the spills hold, a readout that is back within half of the buffer's time must find its events waiting.
 	graceAgo := now.Add(min(l.stuckAfter()-l.grace(), 0))
@@ -164,7 +170,7 @@ func (l *lead) judgePeers(now time.Time) {
 		}
 		stuck := current != nil && l.stuck(now, current, i)
 		spillFill := spillFill
-		if l.silent(now, i) && t != nil && t.late == nil {
+		if l.silent(now, i) {
 			spillFill = spillIfSilent
 		}
 		if !l.silent(now, i) || !l.callsForMask(now, i, spillFill, memoryFill) {
@@ -172,7 +178,7 @@ func (l *lead) judgePeers(now time.Time) {
 		} else if p.maskDue.IsZero() {
 			p.maskDue = now
 		}
-		switch p.excused = stuck && l.masked(current, i) && !l.awaitsDespiteMask(now, current, i); {
+		switch p.excused = stuck && l.masked(current, i); {
 		case t == nil:
 			p.givenUp = p.givenUp && l.silent(now, i)
 		case !stuck:
@@ -220,21 +226,23 @@ func (l *lead) fullest(now time.Time, t *tracker, spillOf func(*follower) float6
 	return spill, memory
 }
 
-// lackOfRoom is how full a spill counts as. One that is absent, full or broken is no threat while the memory has room.
-func lackOfRoom(f *follower) float64 {
-	if f.Load.SpillFill < 1 {
+// lackOfRoom is how full a spill counts as. One that is absent, full or broken is no threat while the memory has room. Nor
+// is any after a stop, if nothing presses on the memory: its feeders have then finished, or can be held back.
+func (t *tracker) lackOfRoom(f *follower) float64 {
+	if f.Load.SpillFill < 1 && (f.Load.MemoryFill > 0 || !t.waitsForFeeders()) {
 		return f.Load.SpillFill
 	}
 	return min(spillPressed*f.Load.MemoryFill/unspilledPressed, 1)
 }
 
-// spillPressure is lackOfRoom with a limit in time, for the wait for a readout that does not answer. The memory of one that
-// has ended the fill never fills, and the stop must end. Feeders that are away get no such limit.
-func spillPressure(f *follower) float64 {
-	if f.Ended && f.Load.Age > stragglersWithin && !f.markedLately {
-		return f.Load.SpillFill
+// pressureAtEnd is lackOfRoom with a limit in time, since the memory of a readout that has ended the fill never fills.
+func (t *tracker) pressureAtEnd(now time.Time) func(*follower) float64 {
+	return func(f *follower) float64 {
+		if f.Ended && f.Load.Age > endedWaitsFor && now.Sub(f.markedAt) >= endedWaitsFor {
+			return f.Load.SpillFill
+		}
+		return t.lackOfRoom(f)
 	}
-	return lackOfRoom(f)
 }
 
 // hearsMost reports whether at least half of the readouts that may be running have lately answered.

@@ -15,7 +15,7 @@ func (l *lead) regardPeers(now time.Time, t *tracker, spillFill, memoryFill floa
 	var first *tracker // the open fill, if there is one
 	if len(l.fills) > 0 {
 		first = l.fills[0]
-		l.noteFed(now, first) // a call that is Informed must reflect every answer so far, and the last count may not
+		l.noteUnfed(first) // a call that is Informed must reflect every answer so far, and the last count may not
 	}
 	for i := range l.peers {
 		var regard wire.Regard
@@ -23,7 +23,7 @@ func (l *lead) regardPeers(now time.Time, t *tracker, spillFill, memoryFill floa
 			regard = wire.Regard{Hurried: l.skipped(i) || pressing && (l.stuck(now, t, i) || l.behind(t, i)), Outvoted: t.readouts[i].Outvoted}
 		}
 		if first != nil {
-			regard.Awaited, regard.SomeWait, regard.SomeUnresolved = first.awaits(&first.readouts[i]), first.feeding.someWait, first.feeding.someUnresolved
+			regard.Awaited = first.awaits(&first.readouts[i])
 		}
 		l.node.out.CallAll = l.node.out.CallAll || regard.Hurried && !l.peers[i].regard.Hurried
 		l.peers[i].regard = regard

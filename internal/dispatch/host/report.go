@@ -79,6 +79,7 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 	if l.unsure || t.late != nil { // a late fill's blocks are made from what the stores offer
 		return report
 	}
+	report.Wait = l.feederWait(now, t)
 	if report.Late = l.followed(t).late; !settled {
 		closed = min(closed, uint64(v.BeamNs/int64(v.Block))) // a short block may yet grow
 	}

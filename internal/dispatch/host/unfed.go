@@ -1,88 +1,29 @@
 package host
 
-// A readout that has no feeder ends a stopped fill after a while, since the boards may be off. Only the dispatcher can see
-// that other readouts are fed, and that such an end would make their events incomplete.
-//
-// A readout counts as unfed only once it has said so itself, and it keeps that on its disk. One that is unheard, or has
-// restarted and is still waiting for its feeders, may yet need the others.
+// A readout of site version 3 ends a stopped fill by the clock if it has had no feeder since a restart, unless it is told
+// that it is awaited. So while such readouts may be running, each is told so. One that had given up before is told only if
+// some other has not. Otherwise the fill ends, and the feeders are asked again for its last events.
 
-import (
-	"time"
+import "valmont.example/kestrel/internal/format/ids"
 
-	"valmont.example/kestrel/internal/format/ids"
-)
+// gaveUp reports whether a readout has ended the fill without its feeders.
+func (f *follower) gaveUp() bool { return f.unfed || len(f.lacked) > 0 }
 
-// feeding is what a dispatcher knows of the feeders of a fill that is stopping.
-type feeding struct {
-	// unheard means that a readout which is waited for does not answer, so that nothing is known of its feeders.
-	unheard bool
-	// marked means that a readout has marks, and has not given up on its feeders.
-	marked bool
-	// fedToNs is how far feeders have taken the fill, without ending it themselves.
-	fedToNs int64
-	// These are as in wire.Regard.
-	someWait, someUnresolved bool
-}
-
-// gaveUp reports whether a readout has ended the fill without its feeders, or would. One whose journal has the stop is not
-// unfed, but its marks show no more that the boards are on.
-func (f *follower) gaveUp() bool { return f.overdue || f.unfed || len(f.lacked) > 0 }
-
-// askFrom is the block from which the readouts are asked for their boundaries. A readout that is asked from the stop's
-// takes the others to be fed, and waits for its own feeders without a limit. So that is avoided if they have given up.
-func (t *tracker) askFrom() uint64 {
-	from := t.vote.Wanted()
-	if !t.ordered.Stop || t.late != nil || t.feeding.fedToNs >= int64(from)*int64(t.vote.Block) {
-		return from
-	}
-	for i := range t.readouts {
-		if t.readouts[i].gaveUp() {
-			return from - 1
-		}
-	}
-	return from
-}
-
-// awaits reports whether a readout must not end the fill for lack of its feeders.
+// awaits reports whether a readout must not end the fill for lack of its feeders, or must take such an end back.
 func (t *tracker) awaits(f *follower) bool {
-	return t.awaitsFirstMark(f) || t.fedPast(f) || t.feeding.unheard && f.heard && !f.Mute && !f.unfed && !f.resolved
+	return t.waitsForFeeders() && !f.Mute && f.heard && (!f.gaveUp() || t.someStillWait)
 }
 
-// awaitsFirstMark reports whether another readout's events wait for one that has no mark yet.
-func (t *tracker) awaitsFirstMark(f *follower) bool {
-	v := &t.vote
-	return t.feeding.marked && f.BeamNs == 0 && !f.Mute && len(v.Boundaries) > 0 && !t.released.Covers(ids.Range{First: v.Boundaries[0], End: v.NextID})
-}
-
-// fedPast reports whether another readout's feeders have taken a stopped fill further than this one has got.
-func (t *tracker) fedPast(f *follower) bool { return !f.Mute && f.BeamNs < t.feeding.fedToNs }
-
-// noteFed finds how far feeders have taken a stopped fill. An unfed end before there does not count. The furthest readout
-// is awaited only while another is unheard, so no two can wait for each other.
-func (l *lead) noteFed(now time.Time, t *tracker) {
-	var known feeding
-	waits := t.ordered.Stop && t.ordered.External && !t.ordered.Forced && !t.abandoned && t.late == nil && !t.vote.Ended
-	for i := 0; waits && i < len(t.readouts); i++ {
+// noteUnfed finds out whether the ends of readouts that gave up count.
+func (l *lead) noteUnfed(t *tracker) {
+	t.someStillWait = false
+	for i := 0; t.waitsForFeeders() && !t.vote.Ended && i < len(t.readouts); i++ {
 		f := &t.readouts[i]
-		if !f.Counts() || l.skipped(i) {
-			continue
-		}
-		known.unheard = known.unheard || !f.heard || l.silent(now, i)
-		if !f.Ended && !f.unfed {
-			known.someWait, known.someUnresolved = known.someWait || f.heard && !f.overdue, known.someUnresolved || !f.resolved
-		}
-		if f.gaveUp() || f.BeamNs == 0 {
-			continue
-		}
-		// After a power cut the readouts' saved marks differ, so short of the stop only a new fragment shows a feeder.
-		if known.marked = true; t.reachedStop(f) || !f.Ended && f.Filled > f.Load.Recalled {
-			known.fedToNs = max(known.fedToNs, f.BeamNs)
-		}
+		t.someStillWait = t.someStillWait || f.heard && f.Counts() && !l.skipped(i) && !f.gaveUp()
 	}
-	t.feeding = known
 	for i := 0; t.ordered.Stop && i < len(t.readouts); i++ {
 		if f := &t.readouts[i]; f.unfed {
-			f.Ended = !t.fedPast(f)
+			f.Ended = !t.awaits(f)
 		}
 	}
 }

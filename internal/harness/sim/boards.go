@@ -169,6 +169,9 @@ func (b *boards) noteEnd(end buffer.Head) {
 	block := uint64(b.headNs / blockNs)
 	b.logf("ends run %d at %+v", number, end)
 	_, endedBefore := b.buffer.Resumed()
+	if b.fill.External && !b.joined && !endedBefore && !b.fill.Forced && !b.fill.Abandoned {
+		b.failf("early stop: %s ends run %d with no feeder, and with no order to do without one", b.node.Name(), number)
+	}
 	switch {
 	case endedBefore || b.isDark(number):
 	case b.state.Load().Orders.Epoch().Over(number): // the end of a leftover says nothing about the fill's

@@ -39,7 +39,6 @@ type checker struct {
 	calmStops      []ids.Fill               // the fills whose stops met no fault on their way to the readouts
 	firstStops     map[ids.Fill]uint64      // by run: where a readout first ended it
 	told           []model.RunInfo          // the runs, as a reader was last told
-	unfed          map[ids.Fill]unfedEnd    // who gave up on its feeders
 	deferring      []*history               // the events that have been shown as dead time for now
 	stops          map[ids.Fill]uint64      // the blocks after which the readouts first said that each run ends
 
@@ -129,7 +128,7 @@ type history struct {
 
 func newChecker(w *world) *checker {
 	return &checker{
-		changes: map[ids.Fill][]*orderedChange{}, stoppedInDoubt: map[ids.Fill]bool{}, unfed: map[ids.Fill]unfedEnd{},
+		changes: map[ids.Fill][]*orderedChange{}, stoppedInDoubt: map[ids.Fill]bool{},
 		sessions: map[ids.Fill][]uint64{}, masksGiven: map[sessionEvent]parcel.Set{}, moves: map[move]bool{},
 		w: w, schedule: beam.NewSchedule(w.rate, nil), events: map[nodeapi.EventRef]*history{}, menus: map[sessionBlock]string{}, masks: map[ids.Fill][]model.MaskChange{},
 		parcels: map[string]*parcelHistory{}, segments: map[segment.ID]*segmentHistory{}, blocks: map[blockRef]model.Block{}, stops: map[ids.Fill]uint64{},

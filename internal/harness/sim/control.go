@@ -203,7 +203,7 @@ func (p *process) heartbeat(seen uint64, obey func(*model.Orders)) {
 	if p.readout != nil {
 		state := p.readout.state.Load()
 		beat.Leftovers, beat.Awaited, beat.FillsEnded = state.Leftovers(), state.Awaited(), state.Orders.Epoch().Ended
-		beat.HeldVersion, beat.FedFill = state.Orders.Version, p.readout.feed.FedFill()
+		beat.HeldVersion, beat.FedFill = state.Orders.Version, state.FedFill()
 	}
 	if p.builder != nil {
 		beat.WroteTo = p.builder.writer.WroteTo()

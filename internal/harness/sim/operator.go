@@ -186,7 +186,6 @@ func standingCommand(m *machine, standing model.Standing) command {
 // next looks at the status, acts on its alarms, and then gives a command or reads the blocks.
 func (o *operator) next() {
 	ask(o.process, takeGlance, func(g glance, _ error) {
-		o.giveUpOnDarkBoards()
 		switch gone := o.destroyedAmong(g.Backlog.Awaited); {
 		case g.stale:
 			o.recover()
@@ -354,7 +353,8 @@ func (o *operator) review(s survey, err error) {
 	}
 	fills := s.byFill()
 	s.runs = slices.DeleteFunc(slices.Clone(s.runs), func(r model.RunInfo) bool { return r.StartedBy != "sim" })
-	if len(s.runs) == o.started && len(s.runs) < o.runs && !slices.ContainsFunc(o.checker.told, func(r model.RunInfo) bool { return !r.Late && !r.Ended }) {
+	goesOn := func(r model.RunInfo) bool { return !r.Late && !r.Ended && (!r.AwaitsFeeders || !o.isDark(r.Fill)) }
+	if len(s.runs) == o.started && len(s.runs) < o.runs && !slices.ContainsFunc(o.checker.told, goesOn) {
 		o.startRun(time.Second, false)
 	}
 	unfinished := o.unfinished(s)
@@ -406,7 +406,7 @@ func (o *operator) unfinished(s survey) string {
 	if o.skipsAReadout() {
 		return "a readout is still skipped"
 	}
-	if slices.ContainsFunc(o.readouts, (*machine).holdsAFillInVain) {
+	if slices.ContainsFunc(o.readouts, (*machine).holdsAFill) {
 		return "a readout still holds a fill"
 	}
 	if o.leftToMovers != nil && o.leftToMovers(s) != "" {

@@ -15,7 +15,6 @@ func (c *checker) ordered(orders *model.Orders) {
 	c.absent = orders.Absent
 	for _, fill := range orders.Open {
 		c.masks[fill.Number] = append(c.masks[fill.Number], fill.Masks...)
-		c.noteNoSay(&fill, orders.Absent)
 		if _, known := c.stopAsked[fill.Number]; fill.Stop && !known {
 			c.stopAsked[fill.Number] = epoch.Add(c.w.now)
 			c.expectStop(fill.Number)

@@ -103,14 +103,6 @@ func (r *readoutNode) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool 
 	return r.duty.MayDrop(fill, knownMasks, below)
 }
 
-// MayEndUnfed is part of merge.Readout.
-func (r *readoutNode) MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
-	if may, holdsUpStop = r.duty.MayEndUnfed(fill); may {
-		r.checker.gaveUpOnFeeders(fill, r.node.Index, r.buffers.Lacking(fill))
-	}
-	return may, holdsUpStop
-}
-
 // Barred is part of merge.Readout.
 func (r *readoutNode) Barred(fill ids.Fill) bool { return r.duty.Barred(fill) }
 

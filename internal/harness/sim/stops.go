@@ -18,7 +18,7 @@ const stopSkew = time.Second / 2
 // stepDelaysStop is the most by which a clock that was set forward may keep the boards going after a stop.
 const stepDelaysStop = 30 * time.Second
 
-// stopDarkRun stops the run whose boards stay off. If that does not end the run, the operator forces the stop.
+// stopDarkRun stops the run whose boards stay off. Unless the next start has ended the run by then, the operator forces the stop.
 func (o *operator) stopDarkRun() {
 	number := o.dark
 	o.stopRun(number)
@@ -32,25 +32,6 @@ func (o *operator) stopDarkRun() {
 			return err
 		})
 	})
-}
-
-// giveUpOnDarkBoards answers the alarm about events that an absent readout has brought back to an ended fill. They wait for
-// the other readouts' boards, which stay off.
-func (o *operator) giveUpOnDarkBoards() {
-	awaits := func(m *machine) bool {
-		return m.running != nil && len(m.running.host.duty.Health(m.running.wallClock()).Awaited) > 0
-	}
-	if o.dark == 0 || o.now < o.calmAt || !slices.ContainsFunc(slices.Concat(o.readouts, o.farm), awaits) {
-		return
-	}
-	ask(o.process, func(l *ledger.Ledger, now time.Time) (_ model.Run, err error) {
-		orders := l.Orders()
-		if late := orders.Late; len(orders.Open) > 0 || len(late) == 0 || late[len(late)-1].Forced || !o.isDark(late[len(late)-1].Number) {
-			return model.Run{}, nil
-		}
-		o.seen["forced stop of an ended fill"]++
-		return l.ForceStop("sim", 0, now)
-	}, func(model.Run, error) {}) // it is given again while the alarm stands
 }
 
 // expectStop is called when a leader has just recorded a stop. Whatever has happened to the stores and to earlier
@@ -106,10 +87,10 @@ func (w *world) lagMayPassForStep() bool {
 }
 
 // endedWithoutFeeders is called when a readout ends a fill inside a block, because its feeders did not reach the stop.
-// Without an operator's word, only a process that no feeder has joined may do that.
+// Without the site's order, only a process that the synthetic detector has not joined may do that.
 func (c *checker) endedWithoutFeeders(b *boards, block uint64) {
 	fill := b.fill.Number
-	if asked, known := c.stopAsked[fill]; !known || !b.troubledSince(asked) || b.joined {
+	if asked, known := c.stopAsked[fill]; !known || !b.troubledSince(asked) || b.joined || b.fill.External {
 		c.w.failf("early stop: %s ends run %d in block %d, without waiting for its feeders", b.node.Name(), fill, block)
 	}
 	c.w.seen["fill ended without its feeder"]++
@@ -153,18 +134,9 @@ func (c *checker) stoppedInTime(fill ids.Fill) {
 	}
 }
 
-// holdsAFillInVain is asked once the site has drained. A readout may then hold only the site's last fill, and only if no
-// feeder has joined that since the readout restarted, and it has no event of it in memory.
-func (m *machine) holdsAFillInVain() bool {
-	if m.running == nil {
-		return false
-	}
-	r := m.running.readout
-	state := r.state.Load()
-	if len(state.Fills) != 1 || len(r.fills) != 1 || state.Awaited() != state.Orders.Fill.Number {
-		return len(state.Fills) > 0
-	}
-	return r.fills[0].joined || r.fills[0].buffer.OldestAge() > 0
+// holdsAFill is asked once the site has drained.
+func (m *machine) holdsAFill() bool {
+	return m.running != nil && len(m.running.readout.state.Load().Fills) > 0
 }
 
 // noteStops records, for each stop that a leader has just placed, whether that leader could know the beam time.

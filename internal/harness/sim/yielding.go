@@ -72,10 +72,9 @@ func (e *history) yieldTo(v parcel.Verdict) {
 
 // defers reports whether a released event may be dead time for now. It must have lacked boards, stores in two racks
 // must have lost data with no all-clear in between that the ledger can trust, and the reader must be told that its block awaits results.
-// The loss is not needed if the feeders are asked for the event again.
 func (c *checker) defers(s *parcel.Sheet, id uint64, v parcel.Verdict, e *history) bool {
 	if v.Reason != parcel.DeadTime || e.worst == nothingLost && len(e.covered) == 0 || !c.blocks[blockRef{s.Fill, s.Block}].AwaitsResults ||
-		!c.w.lossesPaired && (!c.w.harmed.two() || !c.w.quorum.tampered) && !c.askedAgain(s.Fill, id) {
+		!c.w.lossesPaired && (!c.w.harmed.two() || !c.w.quorum.tampered) {
 		return false
 	}
 	c.w.seen["deferred verdict"]++

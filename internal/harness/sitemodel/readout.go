@@ -141,8 +141,8 @@ func (*port) Rewind(ids.Fill, ids.Set) {}
 // Rewinding is part of follower.Buffers.
 func (*port) Rewinding(ids.Fill) bool { return false }
 
-// Lacking is part of follower.Buffers.
-func (*port) Lacking(ids.Fill) ids.Set { return nil }
+// NotePause is part of follower.Buffers.
+func (*port) NotePause(ids.Fill, time.Duration) {}
 
 // KeepTold is part of follower.Buffers.
 func (*port) KeepTold(ids.Fill, eventindex.Told) {}

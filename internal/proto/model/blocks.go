@@ -91,6 +91,9 @@ type RunInfo struct {
 	CutShortNs int64 `json:"cut_short_ns,omitempty"`
 	// BeforeStop marks a late run that begins before its fill's stop, because feeders came back with those collisions.
 	BeforeStop bool `json:"before_stop,omitempty"`
+	// AwaitsFeeders means that the run is stopped, and that the next fill may be asked for. It stays open for feeders that
+	// are away, so it may yet gain blocks. Ended is then false, except in the form of ForRunControl.
+	AwaitsFeeders bool `json:"awaits_feeders,omitempty"`
 
 	StartedBy string    `json:"started_by"`
 	IDs       ids.Range `json:"ids"`      // of the blocks so far

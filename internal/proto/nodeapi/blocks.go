@@ -2,6 +2,7 @@ package nodeapi
 
 import (
 	"context"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
@@ -25,6 +26,15 @@ type BlockReport struct {
 	Outvoted []int `json:"outvoted,omitempty"`
 	// Unfed comes with the end too. It is the IDs that any readout lacked, if all gave up on their feeders.
 	Unfed ids.Set `json:"unfed,omitempty"`
+	// Wait is set while a stopped fill waits for feeders.
+	Wait FeederWait `json:"wait,omitzero"`
+}
+
+// FeederWait says whose feeders have yet to reach a fill's stop.
+type FeederWait struct {
+	Readouts []int `json:"readouts,omitempty"`
+	// StillFor is how long none of those readouts has had a new mark, counted from the stop at the earliest.
+	StillFor time.Duration `json:"still_ns,omitempty"`
 }
 
 // MaxBlockCuts is how many new blocks the ledger takes from one report.

@@ -54,7 +54,11 @@ func (c *Client) EachBlock(ctx context.Context, query BlockQuery, fn func(model.
 
 // Runs lists every run, oldest first.
 func (c *Client) Runs(ctx context.Context) ([]model.RunInfo, error) {
-	return rpc.Do(ctx, c.conn, CallRuns, rpc.None{}, 0)
+	runs, err := rpc.Do(ctx, c.conn, CallRuns, rpc.None{}, 0)
+	for i := range runs {
+		runs[i] = runs[i].Exact()
+	}
+	return runs, err
 }
 
 // StoreList is every store that may hold data.

@@ -72,11 +72,8 @@ type Regard struct {
 	Hurried bool
 	// Outvoted means that its IDs are of other collisions, so that it has no say in dead time.
 	Outvoted bool
-	// Awaited means that other readouts' events need its feeders, so it must not end the fill for lack of those.
+	// Awaited means that a stopped fill waits for its feeders. That keeps a readout of site version 3 from giving up on them.
 	Awaited bool
-	// SomeWait means that a readout has not ended a stopped fill and is not Overdue, and SomeUnresolved that one has not
-	// ended it and is not Resolved. See FillStatus.
-	SomeWait, SomeUnresolved bool
 }
 
 // Call is a dispatcher's message to a readout, sent on a timer and on any news. The readout answers with a Status.
@@ -146,9 +143,7 @@ type FillStatus struct {
 	StopBlock uint64
 	// Synced means that the fill's end is on the readout's disk, and Unsaved that it has ended but its disk takes no writes.
 	Synced, Unsaved bool
-	// Overdue means that the readout would give up on its feeders. Resolved means that it has saved that it does, and takes none.
-	Overdue, Resolved bool
-	// Unfed means that the readout has ended the fill only because no feeder has come back to it.
+	// Unfed means that a program of site version 3 or earlier has ended the fill only because no feeder had come back to it.
 	Unfed bool
 	// Lacked is the IDs of which it had neither a fragment nor a release when it gave up on its feeders. It also gives up if
 	// they had ended the fill, and then did not return after a restart.
@@ -240,16 +235,12 @@ func (c *Call) Append(dst []byte) []byte {
 			b = appendNumbers(b, uint64(f.Number), uint64(f.StartNs), f.StopBlock, bit(f.Abandoned), f.WrongHead, f.FromBlock, uint64(f.Count), f.Tenure, uint64(f.KnownMasks), uint64(f.KnownMenus), uint64(f.Clock.Beam), uint64(f.Clock.Age))
 			b = appendMissed(f.GivenUp.Append(f.Released.Append(b)), f.Begun)
 		}
-		someUnfed := c.SomeWait || c.SomeUnresolved
-		holds := someUnfed || slices.ContainsFunc(c.Fills, func(f FillCall) bool { return len(f.Held) > 0 })
+		holds := slices.ContainsFunc(c.Fills, func(f FillCall) bool { return len(f.Held) > 0 })
 		if c.Awaited || holds { // this comes last, where a program of site version 1 has stopped reading
 			b = appendNumbers(b, bit(c.Awaited))
 		}
 		for i := 0; holds && i < len(c.Fills); i++ { // and here one of site version 2 has
 			b = appendMissed(b, c.Fills[i].Held)
-		}
-		if someUnfed {
-			b = appendNumbers(b, bit(c.SomeWait), bit(c.SomeUnresolved))
 		}
 		return b
 	})
@@ -271,9 +262,6 @@ func DecodeCall(body []byte) (c Call, err error) {
 	for i := 0; i < len(c.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
 		c.Fills[i].Held = f.missed()
 	}
-	if len(f.Rest) > 0 {
-		c.SomeWait, c.SomeUnresolved = f.flag(), f.flag()
-	}
 	return c, errors.Join(f.err(), err)
 }
 
@@ -290,8 +278,7 @@ func (s *Status) Append(dst []byte) []byte {
 			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
 		}
-		givesUp := slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return f.Overdue || f.Resolved })
-		placed := givesUp || slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Begun)+len(f.Held) > 0 || f.PlacesSaved })
+		placed := slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Begun)+len(f.Held) > 0 || f.PlacesSaved })
 		if placed || slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away)+len(f.Lacked) > 0 || f.DropsAssumed || f.Unfed }) {
 			for i := range s.Fills { // these come last, where a program of site version 1 has stopped reading
 				b = s.Fills[i].Outages.Uncounted.Append(s.Fills[i].Outages.Away.Append(b))
@@ -306,9 +293,6 @@ func (s *Status) Append(dst []byte) []byte {
 		for i := 0; placed && i < len(s.Fills); i++ {
 			f := &s.Fills[i]
 			b = appendNumbers(appendMissed(appendMissed(b, f.Begun), f.Held), bit(f.PlacesSaved))
-		}
-		for i := 0; givesUp && i < len(s.Fills); i++ {
-			b = appendNumbers(b, bit(s.Fills[i].Overdue), bit(s.Fills[i].Resolved))
 		}
 		return b
 	})
@@ -337,9 +321,6 @@ func DecodeStatus(body []byte) (s Status, err error) {
 	}
 	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
 		s.Fills[i].Places, s.Fills[i].PlacesSaved = Places{f.missed(), f.missed()}, f.flag()
-	}
-	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
-		s.Fills[i].Overdue, s.Fills[i].Resolved = f.flag(), f.flag()
 	}
 	return s, errors.Join(f.err(), err)
 }

@@ -49,24 +49,6 @@ func TestPlacesComeAfterAllThatAnOlderProgramReads(t *testing.T) {
 	roundTrip(t, status, status.Append(nil), KindStatus, DecodeStatus)
 }
 
-func TestNewsOfGivingUpComesAfterAllThatAnOlderProgramReads(t *testing.T) {
-	call, status := aCall, aStatus
-	call.Fills, status.Fills = slices.Clone(call.Fills), slices.Clone(status.Fills)
-	f, some := &status.Fills[0], ids.Of(slice)
-	f.Outages, f.Lacked = Outages{some, some}, some
-	plainCall, plainStatus := call.Append(nil), status.Append(nil)
-	for _, first := range []bool{true, false} {
-		call.SomeWait, call.SomeUnresolved, f.Overdue, f.Resolved = first, !first, first, !first
-		for plain, frame := range map[*[]byte][]byte{&plainCall: call.Append(nil), &plainStatus: status.Append(nil)} {
-			if !bytes.HasPrefix(frame[headBytes:], (*plain)[headBytes:len(*plain)-sumBytes]) {
-				t.Error("the flags alter the rest of a message")
-			}
-		}
-		roundTrip(t, call, call.Append(nil), KindCall, DecodeCall)
-		roundTrip(t, status, status.Append(nil), KindStatus, DecodeStatus)
-	}
-}
-
 func FuzzCalls(f *testing.F) {
 	for _, frame := range [][]byte{aCall.Append(nil), aStatus.Append(nil)} {
 		for end := headBytes; end <= len(frame)-sumBytes; end++ {

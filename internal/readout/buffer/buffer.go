@@ -19,7 +19,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
@@ -80,6 +79,8 @@ type Buffer struct {
 	closed  bool
 	witness witness
 	told    eventindex.Told
+	// heldBack is what SetHeldBack last said.
+	heldBack bool
 	// heldUntil is when the last request to hold the spill lapses.
 	heldUntil time.Time
 	// spilling is when the write to the spill began that is under way, or zero.
@@ -349,15 +350,16 @@ func (buf *Buffer) Rewind(again ids.Set) {
 	}
 }
 
-// Lacking is the IDs, marked or not, of which the buffer would have neither a fragment nor a release after End. The spill can
-// have fragments past the last mark that the journal has saved, and End drops those.
-func (buf *Buffer) Lacking() ids.Set {
+// EndIfWhole ends the run again where an earlier process had ended it, if every event before there is here or is released.
+func (buf *Buffer) EndIfWhole() {
 	buf.mu.Lock()
-	defer buf.mu.Unlock()
-	end := buf.index.Furthest().Head.NextID
-	lacking := buf.index.Lacking(ids.Range{End: end})
-	lacking.Add(ids.Range{First: end, End: board.MaxID})
-	return lacking.Minus(buf.index.Released)
+	ix := buf.index
+	end := ix.Furthest().Head
+	whole := end.Ended && !ix.Head.Ended && len(ix.Lacking(ids.Range{First: ix.Boundaries[0], End: end.NextID}).Minus(ix.Released)) == 0
+	buf.mu.Unlock()
+	if whole {
+		buf.End()
+	}
 }
 
 // Release frees the events in s for good. It may repeat earlier releases, and
@@ -425,12 +427,26 @@ func (buf *Buffer) Oldest() (id uint64, age time.Duration, fill float64) {
 	return buf.index.Head.NextID, 0, 0
 }
 
-// Paced reports whether memory is being filled by a feeder that is catching up or has a burst, and can be made to wait
-// for a working spill. Nothing is then about to be lost, however full memory is.
+// Paced reports whether nothing is about to be lost, however full memory is. That is so after SetHeldBack, and while
+// a feeder that is catching up or has a burst can be made to wait for a working spill.
 func (buf *Buffer) Paced() bool {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
-	return !buf.files.blocked && buf.index.CatchingUp(buf.nowNs())
+	return buf.heldBack || !buf.files.blocked && buf.index.CatchingUp(buf.nowNs())
+}
+
+// SetHeldBack says whether all events that are yet to come can wait for room without a limit.
+func (buf *Buffer) SetHeldBack(heldBack bool) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	buf.heldBack = heldBack
+}
+
+// NotePause is called when the process has been kept from running for so long.
+func (buf *Buffer) NotePause(lasted time.Duration) {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	buf.index.NotePause(lasted, buf.nowNs())
 }
 
 // Void is the first range of unreleased IDs that is longer than a slice, and of which nothing has arrived or found room.

@@ -50,7 +50,6 @@ type Config struct {
 	NoteOutage        func(fill ids.Fill, block uint64, lostIDs bool)
 	Barred            func(fill ids.Fill) bool
 	Resumable, Resume func(fill ids.Fill) bool
-	MayEndUnfed       func(fill ids.Fill) (may, holdsUpStop bool)
 	MayDrop           func(fill ids.Fill, knownMasks int, below uint64) bool
 }
 
@@ -131,9 +130,6 @@ func (s *Server) FedOverTCP() bool {
 	return s.remote.Load() > 0 || s.KnockedSince(time.Now().Add(-refusalStands))
 }
 
-// FedFill is as in merge.Feed.
-func (s *Server) FedFill() ids.Fill { return s.feed.FedFill() }
-
 // HangUp ends the connections of the feeders that wait for a run over TCP, so that they try their addresses again.
 func (s *Server) HangUp() {
 	s.mu.Lock()
@@ -190,13 +186,6 @@ func (s surroundings) MasksOf(fill ids.Fill) []model.MaskChange {
 
 func (s surroundings) MayDrop(fill ids.Fill, knownMasks int, below uint64) bool {
 	return s.server.MayDrop == nil || s.server.MayDrop(fill, knownMasks, below)
-}
-
-func (s surroundings) MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool) {
-	if s.server.MayEndUnfed == nil {
-		return true, false
-	}
-	return s.server.MayEndUnfed(fill)
 }
 
 func (s surroundings) Barred(fill ids.Fill) bool {

@@ -35,8 +35,11 @@ func absenceAtStart(now time.Time, buffer time.Duration, empty bool) absence {
 // wake records that the process is running. After a pause, the first call may have been waiting in the socket all
 // along, so it takes two calls to get fresh news.
 func (f *Follower) wake(now time.Time) {
-	if now.Sub(f.absence.awake) > awayAfter {
-		f.absence.calls, f.absence.until = 2, now.Add(patienceAfter(now.Sub(f.absence.awake), f.Buffer))
+	if away := now.Sub(f.absence.awake); away > awayAfter {
+		f.absence.calls, f.absence.until = 2, now.Add(patienceAfter(away, f.Buffer))
+		for _, fill := range f.state.Fills {
+			f.Buffers.NotePause(fill.Number, away)
+		}
 	}
 	f.absence.awake = now
 }

@@ -40,13 +40,13 @@ type Buffers interface {
 	HoldSpill(fill ids.Fill)
 	// Reopen takes back the fill's end, so that its feeders can go on from the last mark.
 	Reopen(fill ids.Fill)
-	// Rewind is Reopen for a fill that has ended without its feeders. They are asked for every event that the buffer lacks
+	// Rewind is Reopen for a fill that an earlier program has ended without its feeders. They are asked for every event that the buffer lacks
 	// and that is not released. The IDs in again no longer count as released.
 	Rewind(fill ids.Fill, again ids.Set)
 	// Rewinding reports whether a restart could still find the releases that Rewind has taken back.
 	Rewinding(fill ids.Fill) bool
-	// Lacking is the IDs, marked or not, of which the buffer would have neither a fragment nor a release if the fill ended now.
-	Lacking(fill ids.Fill) ids.Set
+	// NotePause tells the buffer that the process has just been kept from running for so long.
+	NotePause(fill ids.Fill, lasted time.Duration)
 }
 
 // Config describes a readout and its site.
@@ -77,9 +77,7 @@ type Follower struct {
 	regard     wire.Regard
 	informed   bool // a dispatcher that has heard from the readouts has called this process, and had no newer orders
 	wrongHead  *WrongHead
-	overdue    overdue
 	reopened   reopened
-	fedToStop  wire.FillID // the last fill that the site is known to have marked up to its stop
 	absence    absence
 	dropped    dropped
 	masksHeard masksHeard
@@ -104,7 +102,6 @@ func New(now time.Time, c Config, state State) *Follower {
 	return &Follower{
 		Config: c, state: state, synced: state, calledAt: now, told: map[wire.FillID]*toldOfFill{},
 		absence: absenceAtStart(now, c.Buffer, len(state.Fills) == 0), unrecalled: unrecalled, clocks: map[wire.FillID]*beamClock{},
-		regard: wire.Regard{SomeUnresolved: true}, // until a dispatcher says otherwise
 	}
 }
 
@@ -119,7 +116,6 @@ func (f *Follower) Obey(orders model.Orders) {
 func (f *Follower) Step(now time.Time) {
 	f.wake(now)
 	f.noteHungWrite(now)
-	f.overdue.step()
 	f.noteEnds()
 	f.settleLeftovers()
 	f.noteCurrent()
@@ -175,10 +171,7 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 	f.adopt(call.Orders)
 	followed := f.follows(now, call.Claim)
 	if followed {
-		was := f.regard
-		if f.regard = call.Regard; !call.Informed { // a dispatcher that has only just begun cannot know
-			f.regard.Awaited, f.regard.SomeWait, f.regard.SomeUnresolved = call.Awaited || was.Awaited, was.SomeWait, true
-		}
+		f.regard = call.Regard
 	}
 	if followed && call.Informed && !call.Epoch.After(f.state.Orders.Epoch()) {
 		f.informed = true
@@ -216,9 +209,6 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 			f.abandon(about.Number)
 		}
 		f.stopAt(about.Number, about.StopBlock)
-		if about.StopBlock != 0 && about.FromBlock >= about.StopBlock { // a dispatcher asks from the last boundary that it has
-			f.fedToStop = about.FillID
-		}
 		if followed && call.Informed {
 			f.reconsider(about.Number)
 		}
@@ -243,18 +233,11 @@ func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call
 		s.Ended, s.Released = false, nil
 	}
 	s.Clock = f.beamTime(now, fill, about.Clock, s.BeamNs)
-	beamIsOver := f.state.Orders.Epoch().Over(about.Number) || fill.StopBlock != 0 && s.Clock.Beam > time.Duration(fill.StopBlock)*fill.Block+f.Buffer
-	if fill.External && (s.Ended || s.Load.SpillFill < 1 && beamIsOver) {
-		s.Load.MemoryFill = 0 // feeders fill it at once with a backlog, but no event is coming that cannot wait
-	}
 	s.Missed = f.noteTold(about, call.Standing, &s.FillProgress)
 	s.Places = f.state.fill(about.Number).Places
 	s.PlacesSaved = synced != nil && covers(synced.Places, s.Places)
 	s.Dropped, s.DropsAssumed = f.droppedWithout(about.Number)
 	s.Synced = s.Ended && synced != nil && synced.End != nil && *synced.End == s.NextID
-	if !f.state.Orders.Epoch().Over(about.Number) {
-		s.Overdue, s.Resolved = f.overdue.fill == about.Number || fill.gaveUp(), f.resolved(about.Number)
-	}
 	if s.Unfed = s.Ended && fill.Unfed; s.Ended {
 		s.Lacked = fill.Lacked
 	}

@@ -27,7 +27,8 @@ type Fill struct {
 	model.Fill
 	// End is set once the fill has ended here. No ID from it on is served.
 	End *uint64 `json:"end,omitempty"`
-	// Unfed means that the fill is to end, or has ended, because no feeder had come back after a restart, and that none has ended it since.
+	// Unfed, Lacked and Refed are about a fill that an earlier program gave up on (inherited.go). Unfed means that it ended
+	// the fill because no feeder had come back after a restart, and that none has ended it since.
 	Unfed bool `json:"unfed,omitempty"`
 	// Lacked is as in wire.FillStatus.
 	Lacked ids.Set `json:"lacked,omitempty"`

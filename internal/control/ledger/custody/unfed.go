@@ -1,7 +1,7 @@
 package custody
 
-// If all readouts restart and a stop gives up on their feeders, the fill's last events are built from the fragments that
-// some readouts had spilled. The feeders may still return, and are then asked for those events again. A verdict that
+// Readouts of site version 3 may give up on their feeders by the clock. The fill's last events are then built from the fragments
+// that some readouts had spilled. The feeders may still return, and are then asked for those events again. A verdict that
 // lacks boards could not yield to the whole result, so it is held back in two steps:
 //
 //  1. While no readout is known to have a feeder, such a verdict stays an offer, since only the fill's end shows which IDs are asked for.
@@ -21,7 +21,7 @@ import (
 
 // mayEndUnfed lists the fills that may be about to end with IDs that their feeders will be asked for again.
 func (cl *Claims) mayEndUnfed() []*timeline.Fill {
-	if cl.SiteVersion() < siteversion.Third {
+	if cl.SiteVersion() != siteversion.Third {
 		return nil
 	}
 	return slices.DeleteFunc(cl.fills.Open(), func(f *timeline.Fill) bool {

@@ -81,6 +81,7 @@ func (en *Endings) ReportBlocks(report nodeapi.BlockReport, now time.Time) (uint
 		en.endFill(f, last, report)
 	}
 	en.runControl.placeWaitingStop(f)
+	en.runControl.noteWait(f, report)
 	if f.Last != nil {
 		return f.Count() + 1, nil
 	}
@@ -101,7 +102,8 @@ func (en *Endings) noteFront(f *timeline.Fill, report nodeapi.BlockReport) {
 
 // endFill records the dispatcher's report that a fill is over, so that the next fill may start.
 func (en *Endings) endFill(f *timeline.Fill, last *model.BlockCut, report nodeapi.BlockReport) {
-	f.Ended, f.Last, f.Released, f.Outvoted = true, last, &report.Front.NextID, report.Outvoted
+	f.Advance(timeline.ReadoutsEnded)
+	f.Last, f.Released, f.Outvoted = last, &report.Front.NextID, report.Outvoted
 	f.EndsAtBoundary = report.Total > 0 && time.Duration(report.Front.BeamNs) == time.Duration(report.Total)*f.Block
 	f.EndNs = report.Front.BeamNs
 	if en.SiteVersion() >= siteversion.Third && !f.Forced { // a forced stop waits for no feeder

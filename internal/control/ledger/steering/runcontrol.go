@@ -32,6 +32,8 @@ type RunControl struct {
 	orders      *bulletin.Orders
 	schedules   *Schedules
 	gates       *gating.Gates
+
+	wait feederWait
 }
 
 func NewRunControl(
@@ -94,7 +96,10 @@ func (rc *RunControl) beginFill(by timeline.Origin, request userapi.StartRun, no
 			return err
 		}
 	}
-	if open := rc.fills.Open(); len(open) > 0 {
+	// Before site version 4, a new leader may not know of a standstill of which the caller has been told.
+	open := rc.fills.Open()
+	yields := len(open) > 0 && (open[0].HasStoodStill() || open[0].Stop && open[0].External && rc.SiteVersion() < siteversion.Fourth)
+	if len(open) > 0 && !yields {
 		return cmp.Or(checkNotStopping(open),
 			error(rpc.ErrConflict.With("run %d has not ended; stop it with `kestrel run stop`, or change run with `kestrel run next`", open[0].LastRun().Number)))
 	}
@@ -103,6 +108,8 @@ func (rc *RunControl) beginFill(by timeline.Origin, request userapi.StartRun, no
 	}
 	if notReady != nil {
 		return notReady
+	} else if yields {
+		return rc.yieldToStart(by.StartedBy, open[0])
 	}
 	who, number := by.StartedBy, rc.fills.NextNumber()+by.Unused
 	by.Absent = rc.members.Indexes(site.Readout, false)

@@ -45,8 +45,8 @@ func (rc *RunControl) StopRun(who string, number ids.Run, now time.Time) (model.
 	if r := rc.stoppable(number); r != nil {
 		number = r.Number
 		rc.answers.Confirm()
-		if f := r.OwnFill; !f.Stop {
-			f.Stop, f.StopNs = true, int64(now.Sub(f.Started))
+		if f := r.OwnFill; f.Advance(timeline.StopGiven) {
+			f.StopNs = int64(now.Sub(f.Started))
 			rc.placeStop(f)
 			rc.fills.Save(f)
 			rc.history.Record(who, "run stop", fmt.Sprintf("run %d", r.Number))
@@ -62,11 +62,10 @@ func (rc *RunControl) StopRun(who string, number ids.Run, now time.Time) (model.
 }
 
 // ForceStop is StopRun with the operator's word that the readouts need not wait for their feeders to reach the stop.
-// If the fill has ended without them, its last events no longer wait for them either.
+// If an earlier program has ended the fill without them, its last events no longer wait for them either.
 func (rc *RunControl) ForceStop(who string, number ids.Run, now time.Time) (model.Run, error) {
 	run, err := rc.StopRun(who, number, now)
-	if r := rc.stoppable(number); r != nil && !r.OwnFill.Forced && rc.answers.StaleError() == nil {
-		r.OwnFill.Forced = true
+	if r := rc.stoppable(number); r != nil && rc.answers.StaleError() == nil && r.OwnFill.Advance(timeline.ForceGiven) {
 		rc.fills.Save(r.OwnFill)
 		rc.history.Record(who, "run stop", fmt.Sprintf("run %d, without waiting for its feeders", r.Number))
 		rc.orders.ReviseForStop()

@@ -13,7 +13,17 @@ type StopRecord struct {
 	BoardsStopAt uint64 `json:"boards_stop_at,omitempty"`
 	// CutShortNs is how long before StopNs the feeders' marks ended, if the fill ended without waiting for the feeders.
 	CutShortNs int64 `json:"cut_short_ns,omitempty"`
+	// StoodStill means that the fill has been in the phase AwaitingFeeders. It is stored from site version 4 on. Before
+	// that only sawStandstill says so, which a new leader lacks.
+	StoodStill    bool `json:"stood_still,omitempty"`
+	sawStandstill bool
 }
+
+// HasStoodStill reports whether the fill is, or has been, in the phase AwaitingFeeders.
+func (s *StopRecord) HasStoodStill() bool { return s.StoodStill || s.sawStandstill }
+
+// AwaitsFeeders reports whether the run's stop has returned, although feeders may still add to the run.
+func (r *Run) AwaitsFeeders() bool { return r.OwnFill.HasStoodStill() && !r.Ended() }
 
 // CutShortNs is the beam time before the run's stop that is in no run. Feeders that come back may yet bring it for the tail.
 func (r *Run) CutShortNs() int64 {

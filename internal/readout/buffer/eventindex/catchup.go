@@ -1,6 +1,9 @@
 package eventindex
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // A burst is data that comes over burstSpeed times as fast, by beam time, as memory is made for, until the excess is
 // burstShare of the memory.
@@ -38,6 +41,13 @@ func (ix *Index) noteFlow(share float64, spanNs, nowNs int64) {
 // NoteStall is called while a feeder waits for a disk that stands still. One that was catching up still is, though its marks gain nothing.
 func (ix *Index) NoteStall(nowNs int64) {
 	if c := &ix.catchUp; nowNs < c.until {
+		c.until = nowNs + int64(ix.Depth/2)
+	}
+}
+
+// NotePause is called when the process has been kept from running. A feeder that was catching up before that still is.
+func (ix *Index) NotePause(lasted time.Duration, nowNs int64) {
+	if c := &ix.catchUp; nowNs-int64(lasted) < c.until {
 		c.until = nowNs + int64(ix.Depth/2)
 	}
 }

@@ -34,10 +34,7 @@ type Readout interface {
 	// MayDrop is asked before masked feeders' packets below an ID are dropped, so that no unmask begins among them.
 	// knownMasks is how many changes MasksOf has returned.
 	MayDrop(fill ids.Fill, knownMasks int, below uint64) bool
-	// MayEndUnfed is asked before a fill ends because no feeder has come back after a restart. holdsUpStop means
-	// that it may not, and that the rest of the site waits for this readout.
-	MayEndUnfed(fill ids.Fill) (may, holdsUpStop bool)
-	// Barred reports whether a fill's feeders must wait for their welcome, because the readout has given up on them.
+	// Barred reports whether a fill's feeders must wait for their welcome, because an earlier program had given up on them.
 	Barred(fill ids.Fill) bool
 	// Resumable reports whether the site has gone on past the end that this readout's feeders gave a fill. Resume then
 	// opens the fill's buffer again, unless that is no longer so.
@@ -60,7 +57,6 @@ type Config struct {
 type Feed struct {
 	config   Config
 	frozen   atomic.Bool
-	fed      atomic.Uint64 // see FedFill
 	refusals refusals
 
 	unmarked, unfed *telemetry.Gauge
@@ -114,15 +110,10 @@ func (feed *Feed) Freeze() { feed.frozen.Store(true) }
 func (feed *Feed) Tick(elapsed time.Duration) {
 	var longest time.Duration
 	var boards int
-	var fed ids.Fill
 	for _, f := range feed.Fills() {
 		still, silent := f.tick(elapsed)
-		longest, boards, fed = max(longest, still), max(boards, silent), f.fed()
+		longest, boards = max(longest, still), max(boards, silent)
 	}
 	feed.unmarked.Set(longest.Seconds())
 	feed.unfed.Set(float64(boards))
-	feed.fed.Store(uint64(fed))
 }
-
-// FedFill returns the newest fill as of the last Tick, or 0 if no feeder had come back to it since a restart. It takes no lock.
-func (feed *Feed) FedFill() ids.Fill { return ids.Fill(feed.fed.Load()) }

@@ -26,6 +26,7 @@ type Fill struct {
 	now   time.Duration // how long the process has had this fill
 	moved time.Duration // when the head last moved
 
+	hadRing   bool // a feeder with a ring has joined
 	confirmed bool // the fill has been allowed to take a mark
 	closed    bool // the fill takes no more packets or marks
 	resumable bool // the fill is closed, and a new feeder may open it again
@@ -76,7 +77,7 @@ func (f *Fill) advance(ending bool) {
 	if !f.heedStop() || !pressed() && slices.ContainsFunc(f.merger.lanes, func(l *lane) bool { return l.awaitedUntil > f.now }) {
 		return
 	}
-	f.merger.cutOff = !f.standing.Reached
+	f.merger.cutOff, f.merger.stopping = !f.standing.Reached, f.waitsForFeeders()
 	f.applyMasks()
 	f.merger.advance(f.now, pressed, func(s step) bool {
 		f.moved = f.now
@@ -125,29 +126,29 @@ func (f *Fill) disconnect(why string) {
 	}
 }
 
-// tick stops waiting for late feeders, and completes a stop that the feeders will never reach. It returns how long the
+// tick stops waiting for late feeders, and ends a fill that is to do without its feeders. It returns how long the
 // head has stood still, and the number of unmasked boards that are not waited for.
 func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards int) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.followResumable()
-	if f.followReadout(); f.closed {
+	f.followReadout()
+	if f.Buffer.SetHeldBack(f.Order.External && f.closed || f.holdsFeedersBack()); f.closed {
 		return 0, 0
 	}
 	f.now += elapsed
 	f.tickStop(elapsed)
+	f.Buffer.EndIfWhole()
 	f.advance(f.givesUpOnFeeders()) // what the other lanes have sent is part of the fill
 	if f.givesUpOnFeeders() {
-		f.endWithoutFeeders()
+		f.Buffer.End()
+		f.advance(true)
 	}
 	for _, l := range f.merger.lanes {
 		if l.feeder != nil && l.stuck && !l.told {
 			l.told = true
 			l.feeder.passOver(board.Refuse(board.CodeOrder, "the marks stand still at ID %d while other boards have events, so the run goes on without these", l.last.id))
 		}
-	}
-	if f.stop.awaitsStragglers && len(f.merger.lanes) == 0 { // no alarm is due, since the boards may just be off
-		return 0, 0
 	}
 	if f.merger.awaitsOnlyMasked() { // that wait ends by itself before it loses anything
 		return 0, f.merger.silentBoards()
@@ -181,13 +182,8 @@ func (f *Fill) status() board.Status {
 func (f *Fill) Confirmed() bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.followReadout(); f.stop.awaitsReopening || !f.confirmed && (f.closed || !f.heedStop()) {
-		return false
-	}
-	if len(f.merger.lanes) == 0 { // the readout must not give up on a feeder that is about to join
-		f.stop.invited = f.now
-	}
-	return true
+	f.followReadout()
+	return !f.stop.awaitsReopening && (f.confirmed || !f.closed && f.heedStop())
 }
 
 // Closed reports whether the fill takes no more packets or marks.

@@ -58,13 +58,13 @@ func (f *Fill) MakeWay(needy *Stream) bool {
 }
 
 // FoundNoRoom records that the inbox has no room for the stream's next packet. It reports whether room will come when
-// the wait for the other lanes ends.
+// the wait for the other lanes ends, or when the events of a stopped fill have been built.
 func (st *Stream) FoundNoRoom() (roomWillCome bool) {
 	st.Fill.mu.Lock()
 	defer st.Fill.mu.Unlock()
 	l := st.lane
 	if len(l.marks) == 0 || len(l.packets) == 0 {
-		return false
+		return st.feeds() && st.Fill.holdsFeedersBack() && st.Fill.Buffer.OldestAge() > 0
 	}
 	l.crampedTo = max(l.crampedTo, l.packets[0].End)
 	return true

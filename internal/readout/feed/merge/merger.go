@@ -40,6 +40,8 @@ type merger struct {
 	restarted bool
 	// cutOff means that no dispatcher has lately called, so an unmask would go unheard.
 	cutOff bool
+	// stopping means that the fill is due to end, so that only a lack of room ends the wait for an unmasked lane.
+	stopping bool
 
 	head  eventindex.Head
 	lanes []*lane // by board
@@ -222,8 +224,9 @@ func (m *merger) next(now time.Duration, pressed bool) (next mark, ok bool) {
 		patience = max(patience, SilentPatience)
 	}
 	overdue := now-next.arrived >= patience
+	leaves := overdue && (!m.stopping || pressed && led) // even a lane that is not masked
 	if !m.short && m.boardsOf(func(*lane) bool { return true }) < m.boards {
-		if m.short = overdue || pressed && m.unfedMasked; !m.short {
+		if m.short = leaves || (overdue || pressed) && m.unfedMasked; !m.short {
 			return next, false
 		}
 	}
@@ -243,7 +246,7 @@ func (m *merger) next(now time.Duration, pressed bool) (next mark, ok bool) {
 			next.id = min(next.id, l.marks[0].id) // the lowest ID counts, so that a wrong mark cannot invent events
 		case len(l.marks) > 0 && l.last.beamNs >= next.beamNs || l.last != nil && l.last.end:
 		case l.late && (led || l.masked || overdue):
-		case !overdue && (!pressed || !l.masked):
+		case !leaves && (!l.masked || !overdue && !pressed):
 			return next, false
 		default:
 			l.goOnWithout(next, now)

@@ -17,15 +17,13 @@ type Regard struct {
 	Hurried bool
 	// Outvoted means that this readout's blocks begin at other IDs than most readouts' do.
 	Outvoted bool
-	// Awaited means that other readouts' events need this readout's feeders.
-	Awaited bool
 	// Reached means that a dispatcher has lately called.
 	Reached bool
 }
 
 // RegardOf converts the view that came with a dispatcher's last call, given whether that call was recent.
 func RegardOf(last wire.Regard, recent bool) Regard {
-	return Regard{Hurried: last.Hurried && recent, Outvoted: last.Outvoted, Awaited: last.Awaited, Reached: recent}
+	return Regard{Hurried: last.Hurried && recent, Outvoted: last.Outvoted, Reached: recent}
 }
 
 // Heed takes the dispatcher's view of this readout. It must be called several times in each quarter of the buffer time.

@@ -1,14 +1,16 @@
 package merge
 
+// Invariant: a fill ends here only at its feeders' word, or once the site has ordered it to do without them. No clock gives
+// up on a feeder, since one that is away may hold events from before the stop.
+
 import (
 	"time"
 
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// In the few cases in which a fill may end without its feeders (see givesUpOnFeeders), it ends at its last mark once no
-// new mark has come for this long: AbsentPatience if no feeder is connected all that time, and otherwise SilentPatience.
+// A fill that is to do without its feeders (see givesUpOnFeeders) ends at its last mark once no new mark has come for
+// this long: AbsentPatience if no feeder is connected all that time, and otherwise SilentPatience.
 const (
 	AbsentPatience = 5 * time.Second
 	SilentPatience = 30 * time.Second
@@ -22,16 +24,12 @@ type stop struct {
 	block uint64 // the block at whose start the fill is to end, or 0
 	// asked, forced and abandoned are Stop, Forced and Abandoned of the fill's newest order.
 	asked, forced, abandoned bool
-	// awaitsStragglers means that the fill is open only for feeders that may never come. See endWithoutFeeders.
-	awaitsStragglers bool
-	// awaitsReopening means that it has ended without them, or is about to, and that its buffer has yet to be opened again.
+	// awaitsReopening means that the readout bars the feeders, or has yet to open the buffer again for them.
 	awaitsReopening bool
 
 	dueFor    time.Duration // for how long the fill has been due to end
 	forcedFor time.Duration // for how long it has been able to take marks under a forced stop
 	lastFed   time.Duration // when a feeder was last connected
-	invited   time.Duration // when its first feeder was welcomed, or feeders ceased to be barred
-	awaited   time.Duration // when other readouts' events last waited for this one's first feeder
 }
 
 // obey takes what the fill's newest order says of its end.
@@ -90,58 +88,29 @@ func (f *Fill) tickStop(elapsed time.Duration) {
 	if f.hasFeeder() {
 		f.stop.lastFed = f.now
 	}
-	if f.standing.Awaited {
-		f.stop.awaited = f.now
-	}
+}
+
+// waitsForFeeders reports whether the fill is due to end, and has not been ordered to do without its feeders.
+func (f *Fill) waitsForFeeders() bool {
+	return f.Order.External && f.stop.dueFor > 0 && !f.stop.forced && !f.stop.abandoned
+}
+
+// holdsFeedersBack reports whether a packet that finds no room is to wait for it. Once the fill's beam is over, that costs
+// a feeder on TCP nothing. A board that writes a ring cannot be held back, and a newer fill must not be.
+func (f *Fill) holdsFeedersBack() bool {
+	stopNs := int64(f.stop.block) * int64(f.Order.Block)
+	return f.Order.External && !f.hadRing && !f.stop.abandoned && stopNs > 0 && f.Buffer.Lag(stopNs) > f.Buffer.Depth()
 }
 
 // givesUpOnFeeders reports whether the fill is to end at its last mark, although its feeders have not reached the stop.
-//
-// A feeder that is away may hold events from before the stop, so an ordinary stop waits for it without a limit.
 func (f *Fill) givesUpOnFeeders() bool {
 	still := min(f.stop.dueFor, f.now-f.moved)
-	_, hadEnded := f.Buffer.Resumed()
-	neverFed := len(f.merger.lanes) == 0
-	switch {
-	case f.stop.awaitsReopening:
-		return true
-	case f.stop.forced, f.stop.abandoned, neverFed && !f.merger.restarted && f.now-f.stop.awaited >= AbsentPatience:
+	if f.stop.forced || f.stop.abandoned {
 		return still >= SilentPatience || min(still, f.now-f.stop.lastFed) >= AbsentPatience
-	case neverFed && f.merger.restarted, hadEnded: // the feeders may have lost power with the last process, or have been told of its end
-		return min(still, f.now-f.stop.invited) >= SilentPatience
 	}
-	return false
-}
-
-func (f *Fill) unfedSinceRestart() bool {
-	return f.stop.awaitsReopening || f.merger.restarted && len(f.merger.lanes) == 0
-}
-
-// fed returns the fill's number, or 0 if no feeder has come back to it since a restart.
-func (f *Fill) fed() ids.Fill {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.unfedSinceRestart() {
-		return 0
-	}
-	return f.Order.Number
-}
-
-// endWithoutFeeders ends the fill at its last mark.
-//
-// If no feeder has come back to a restarted readout, that end is only a guess that they hold nothing. The readout is
-// told, so that it can open the buffer again once the site has finished the fill. No feeder is welcomed until then,
-// since it would hear that the fill has ended, and might throw its events away.
-func (f *Fill) endWithoutFeeders() {
-	if f.Order.External && f.unfedSinceRestart() && !f.stop.forced && !f.stop.abandoned {
-		may, holdsUpStop := f.readout().MayEndUnfed(f.Order.Number)
-		if f.stop.awaitsStragglers = !holdsUpStop; !may {
-			return
-		}
-		f.confirmed, f.stop.awaitsReopening = false, true
-	}
-	f.Buffer.End()
-	f.advance(true)
+	// The synthetic detector keeps its events in a ring, so it holds none that it would not have brought at once.
+	_, hadEnded := f.Buffer.Resumed()
+	return !f.Order.External && (hadEnded || len(f.merger.lanes) == 0) && still >= SilentPatience
 }
 
 // followReadout keeps feeders out for as long as the readout bars them. Afterwards the fill goes on from the buffer's
@@ -152,7 +121,7 @@ func (f *Fill) followReadout() {
 	}
 	if f.Order.External && f.readout().Barred(f.Order.Number) {
 		f.confirmed, f.stop.awaitsReopening = false, true
-		f.disconnect("the readout has given up on its feeders, and will ask for their events again") // any that joined just then
+		f.disconnect("the readout had given up on its feeders, and will ask for their events again")
 		return
 	}
 	switch head := f.Buffer.Newest(); {
@@ -160,7 +129,7 @@ func (f *Fill) followReadout() {
 		f.confirmed, f.stop.awaitsReopening = true, false
 	case head.Ended:
 	case f.closed || f.stop.awaitsReopening:
-		f.stop.awaitsStragglers, f.stop.awaitsReopening, f.stop.invited = f.closed || f.stop.awaitsStragglers, false, f.now
+		f.stop.awaitsReopening = false
 		f.disconnect("the run is open again for the events that its feeders still hold")
 		f.close()
 		f.closed, f.merger.head, f.merger.lanes = false, head, nil

@@ -84,6 +84,7 @@ func (f *Fill) join(st *Stream) (l *lane, marks eventindex.Marks, gap bool) {
 	if rejoins {
 		f.awaitSiblings(l)
 	}
+	f.hadRing = f.hadRing || feeder.ring != nil
 	l.feeder, l.awaitedUntil, l.joinedAfterEnd = feeder, 0, marks.Head.Ended
 	return l, marks, f.merger.restarted || marks.Head.Started
 }

@@ -1,11 +1,10 @@
 package follower
 
-// After a power cut the boards often stay off, so a stop ends a fill even if no feeder has come back to a restarted
-// readout. But a feeder on another machine may only be cut off, and still hold events from before the stop. The readout
-// therefore opens such a fill again as soon as the ledger has ended it. Whatever a feeder then brings is built like any
-// other leftover, and goes into the fill's tail. The feeders are also asked again for the fill's last events, which had
-// been marked and were then built without them. Those results fill the dead time, and beat the incomplete verdicts, which the ledger holds back.
-// The wait ends when the next fill starts.
+// A program of site version 3 or earlier ended a stopped fill by the clock if no feeder had come back to a restarted readout,
+// and opened the fill again once the ledger had ended it. This program never gives up so, but an upgrade can find a fill in
+// that state on the disk. This file sees such a fill through. The feeders are asked again for its last events, whose
+// results fill the dead time and beat the incomplete verdicts that the ledger holds back. Later events go into the fill's
+// tail. The wait ends with a forced stop, or when the next fill starts.
 
 import (
 	"slices"
@@ -20,6 +19,39 @@ type reopened struct {
 	filled uint64
 }
 
+// gaveUp reports whether an earlier program has given up on the fill's feeders, and they have not been back since.
+func (fill *Fill) gaveUp() bool {
+	return fill != nil && (fill.Unfed || len(fill.Lacked) > 0 && !fill.Refed)
+}
+
+// reconsider takes back that giving up, unless the whole site is ending the fill on the strength of it.
+func (f *Follower) reconsider(number ids.Fill) {
+	fill := f.state.fill(number)
+	if !fill.gaveUp() || f.state.Orders.Epoch().Over(number) {
+		return
+	}
+	if own, open := f.Buffers.Progress(number, 0, 0); !open || own.Ended && !f.regard.Awaited {
+		return
+	}
+	if fill.Unfed {
+		f.Buffers.Rewind(number, nil)
+		f.edit(number, func(fill *Fill) { fill.End = nil })
+	}
+	f.edit(number, func(fill *Fill) { fill.Unfed, fill.Lacked = false, nil })
+}
+
+// Barred reports whether a fill's feeders must wait for their welcome, since it would tell them of an end that is not final.
+func (f *Follower) Barred(number ids.Fill) bool {
+	fill := f.state.fill(number)
+	switch {
+	case fill == nil || f.reopened.fill == number:
+		return false
+	case f.state.Orders.Epoch().Over(number):
+		return f.awaitsFeeders(fill)
+	}
+	return fill.gaveUp()
+}
+
 // awaitsFeeders reports whether feeders may still bring events that a leftover fill lacks, or that belong in its tail. They
 // cannot if other readouts' feeders have carried the fill up to its stop, since those have dropped their part.
 func (f *Follower) awaitsFeeders(fill *Fill) bool {
@@ -27,7 +59,7 @@ func (f *Follower) awaitsFeeders(fill *Fill) bool {
 		return false
 	}
 	late := f.state.Orders.LateFill(fill.Number)
-	return late == nil || len(late.Unfed) > 0 || fill.Unfed && (fill.End == nil || !late.AtBoundary || late.Blocks < fill.StopBlock)
+	return late == nil || !late.Forced && (len(late.Unfed) > 0 || fill.Unfed && (fill.End == nil || !late.AtBoundary || late.Blocks < fill.StopBlock))
 }
 
 // isLatest reports whether the site has neither lost a fill nor started another.
@@ -97,6 +129,14 @@ func (s *State) Awaited() ids.Fill {
 		if fill.Unfed && !fill.Refed && fill.End == nil && s.Orders.Epoch().Over(fill.Number) {
 			return fill.Number
 		}
+	}
+	return 0
+}
+
+// FedFill is the newest fill, unless an earlier program has given up on its feeders. Control then holds verdicts back.
+func (s *State) FedFill() ids.Fill {
+	if newest := s.Orders.Epoch().Fill; !s.fill(newest).gaveUp() {
+		return newest
 	}
 	return 0
 }

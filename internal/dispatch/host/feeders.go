@@ -1,0 +1,33 @@
+package host
+
+// A stopped fill waits for its feeders without a limit. The dispatcher sees all readouts, so it tells control which of them
+// hold up the end, and for how long they have stood still.
+
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/nodeapi"
+)
+
+// waitsForFeeders reports whether an open fill has been stopped, and is to end only once its feeders have reached the stop.
+func (t *tracker) waitsForFeeders() bool {
+	return t.ordered.Stop && t.ordered.External && !t.ordered.Forced && !t.abandoned && t.late == nil
+}
+
+// feederWait describes what a stopped fill waits for. It names no readout once all that have a say have ended the fill.
+func (l *lead) feederWait(now time.Time, t *tracker) (wait nodeapi.FeederWait) {
+	if !t.waitsForFeeders() {
+		return wait
+	}
+	if t.stopSeen.IsZero() {
+		t.stopSeen = now
+	}
+	still := now.Sub(t.stopSeen)
+	for i := range t.readouts {
+		if f := &t.readouts[i]; !f.Mute && (!f.Ended || l.silent(now, i) && !t.drained()) {
+			wait.Readouts, still = append(wait.Readouts, i), min(still, now.Sub(f.markedAt))
+			wait.StillFor = still
+		}
+	}
+	return wait
+}
