@@ -162,9 +162,9 @@ func TestAReadoutWhoseFeederHasEndedInTheMiddleOfAFillIsMasked(t *testing.T) {
 
 func TestWithNoSpillAStopDoesNotWaitForADeadReadoutForEver(t *testing.T) {
 	var f follower
-	f.Load = wire.Load{SpillFill: 1, MemoryFill: 0.1, Age: stragglersWithin + time.Second}
+	f.Load = wire.Load{SpillFill: 1, MemoryFill: 0.1, Age: endedWaitsFor + time.Second}
 	for _, f.Ended = range []bool{false, true} {
-		if pressed := spillPressure(&f) >= spillPressed; pressed != f.Ended {
+		if pressed := (&tracker{ordered: new(model.OpenFill)}).pressureAtEnd(time.Now())(&f) >= spillPressed; pressed != f.Ended {
 			t.Errorf("ended %v: pressed %v", f.Ended, pressed)
 		}
 	}

@@ -75,8 +75,6 @@ type machine struct {
 	frozen  func() bool
 	delay   time.Duration
 	answers []answer
-	// overdue makes it end a stopped fill as soon as it may, for as long as it is stalled or its feeders are barred.
-	overdue bool
 	// stalled stops its marks, and skew is added to their IDs.
 	stalled    bool
 	deaf       bool // to control
@@ -351,7 +349,6 @@ func (r *rig) step(i int, m *machine) {
 		}
 		m.save(r.now)
 		m.duty.Step(r.now)
-		m.endUnfed()
 	}
 	if !r.now.Before(m.stepAt) {
 		m.stepAt = r.now.Add(m.Step(r.now))
@@ -383,13 +380,6 @@ func (r *rig) step(i int, m *machine) {
 		if lacking, err := r.ledger.ReportBlocks(report, r.now); err == nil {
 			m.Reported(report.Fill, lacking)
 		}
-	}
-}
-
-// endUnfed does for the first fill what a feed does whose feeders are overdue.
-func (m *machine) endUnfed() {
-	if m.overdue = m.overdue && (m.stalled || m.duty.Barred(1)); m.overdue && !m.fills[1].Ended {
-		m.fills[1].Ended, _ = m.duty.MayEndUnfed(1)
 	}
 }
 
@@ -621,7 +611,7 @@ func (m *machine) Rewind(fill ids.Fill, _ ids.Set) { m.Reopen(fill) }
 
 func (m *machine) Rewinding(ids.Fill) bool { return false }
 
-func (m *machine) Lacking(ids.Fill) ids.Set { return nil }
+func (*machine) NotePause(ids.Fill, time.Duration) {}
 
 func (m *machine) KeepTold(fill ids.Fill, told eventindex.Told) {
 	m.told[fill] = m.told[fill].With(told)

@@ -115,7 +115,7 @@ var plantedBugs = []plantedBug{
 	{"a change of menu gives up on a stuck readout", "dispatch/host/peers.go", "p.excused = stuck && l.masked(current, i) && !l.awaitsDespiteMask(now, current, i)", "p.excused, p.givenUp = stuck && l.masked(current, i), p.givenUp || stuck && len(current.ordered.Menus) > 1"},
 	{"what a readout took past the end is dropped", "readout/follower/leftovers.go", "if f.owes(f.state.fill(number)) {", "if false {"},
 	{"a stopped run takes blocks that only one readout has", "control/ledger/custody/blocks.go", "f.TailFrom == 0 || cut.Block != f.TailFrom", "true"},
-	{"a stop gives up on a feeder that is away", "readout/feed/merge/stop.go", "case f.stop.forced, f.stop.abandoned,", "case f.stop.asked, f.stop.abandoned,"},
+	{"a stop gives up on a feeder that is away", "readout/feed/merge/stop.go", "if f.stop.forced || f.stop.abandoned {", "if f.stop.asked || f.stop.abandoned {"},
 	{"a stop trusts a clock that was set forward", "control/ledger/steering/stop.go", "f.TailFrom = boundaryAfter(reached)", "f.TailFrom = boundaryAfter(rc.fills.Latest(f))"},
 	{"a stop ignores the time that the stores kept", "control/ledger/timekeepers.go", "said.StartNs == 0", "true"},
 	{"a command ignores the time that the stores kept", "control/ledger/timekeepers.go", "said.StartNs == 0", "true"},

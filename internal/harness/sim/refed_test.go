@@ -5,12 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
 // playRefed plays faults that restart the readouts while they hold unbuilt events. The feeders return within a second of the
-// fill's end in the ledger, so the builders still remember their last results.
+// stop's return.
 func playRefed(t *testing.T, seed uint64, from time.Duration, faults func(w *world)) (site *world) {
 	_, err := play(seed, nil, func(w *world) {
 		site = w
@@ -20,7 +19,7 @@ func playRefed(t *testing.T, seed uint64, from time.Duration, faults func(w *wor
 		w.spillEvents = 100 * w.memoryEvents
 		w.plan(fault{"readouts restarted without their feeders", func(w *world, _ time.Duration) {
 			faults(w)
-			once(w, func() bool { return w.checker.told[0].Ended }, func() {
+			once(w, w.stopHasReturned, func() {
 				for _, c := range w.cards {
 					c.unpluggedUntil = w.now + time.Duration(seed%4)*300*time.Millisecond
 				}
@@ -32,6 +31,8 @@ func playRefed(t *testing.T, seed uint64, from time.Duration, faults func(w *wor
 	}
 	return site
 }
+
+func (w *world) stopHasReturned() bool { return w.checker.told[0].ForRunControl().Ended }
 
 // once does something as soon as a condition holds.
 func once(w *world, holds func() bool, do func()) {
@@ -71,7 +72,7 @@ func wantAllWhole(t *testing.T, w *world) {
 	}
 }
 
-func TestFeedersFillTheDeadTimeThatBuildersStillRemember(t *testing.T) {
+func TestFeedersThatReturnAfterTheStopBringTheEventsThatDiedWithTheReadouts(t *testing.T) {
 	for seed := range uint64(12) {
 		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
 			stallFarm(w, 1500*time.Millisecond)
@@ -94,7 +95,7 @@ func TestFeedersAreAskedAgainByReadoutsThatHadReachedTheStop(t *testing.T) {
 	}
 }
 
-// The last readout has not saved the stop, and gives up on its feeder up to a second after the others.
+// The last readout has not saved the stop, and restarts up to a second after the others.
 func TestFeedersAreAskedAgainIfOnlySomeReadoutsHadReachedTheStop(t *testing.T) {
 	for seed := range uint64(12) {
 		wantAllWhole(t, playRefed(t, seed, 9*time.Second, func(w *world) {
@@ -123,27 +124,6 @@ func TestEventsThatOnlySomeReadoutsHadSpilledAreBuiltWholeOnceTheFeedersReturn(t
 	}
 }
 
-// The simulated operator gives `block close` in the end.
-func TestPartlySpilledEventsEndIncompleteIfTheFeedersStayAway(t *testing.T) {
-	for _, seed := range []uint64{1, 2, 3, 5, 6, 7} { // with the others, the feeders are back at once
-		w := playRefed(t, seed, 5*time.Second, func(w *world) {
-			stallFarm(w, 5*time.Second)
-			w.after(time.Second, func() { restartUnfed(w, w.readouts[1:]) })
-			w.after(4*time.Second, func() { restartUnfed(w, w.readouts[:1]) })
-			once(w, func() bool { return w.checker.told[0].Ended }, func() {
-				w.after(100*time.Millisecond, func() {
-					for _, c := range w.cards {
-						c.unplug(time.Hour)
-					}
-				})
-			})
-		})
-		if totals := w.checker.told[0].Totals; totals.Incomplete == 0 || w.seen["deferred verdict"] == 0 {
-			t.Errorf("seed %d: the run ends with %+v, and %d verdicts were deferred", seed, totals, w.seen["deferred verdict"])
-		}
-	}
-}
-
 func TestReadoutsMayRestartAgainWhileTheirFeedersSendAgain(t *testing.T) {
 	for seed := range uint64(48) {
 		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
@@ -152,7 +132,7 @@ func TestReadoutsMayRestartAgainWhileTheirFeedersSendAgain(t *testing.T) {
 			refed := func(m *machine) bool {
 				return m.running != nil && len(m.running.readout.fills) > 0 && m.running.readout.fills[0].joined
 			}
-			once(w, func() bool { return w.checker.told[0].Ended && slices.ContainsFunc(w.readouts, refed) }, func() {
+			once(w, func() bool { return w.stopHasReturned() && slices.ContainsFunc(w.readouts, refed) }, func() {
 				w.after(time.Duration(seed)*10*time.Millisecond, func() {
 					for _, m := range w.readouts {
 						m.crash(100*time.Millisecond, false)
@@ -169,7 +149,7 @@ func TestEventsAreWholeThoughTheirFeedersReturnFarApart(t *testing.T) {
 			stallFarm(w, 5*time.Second)
 			w.after(time.Second, func() { restartUnfed(w, w.readouts[1:]) })
 			w.after(4*time.Second, func() { restartUnfed(w, w.readouts[:1]) })
-			once(w, func() bool { return w.checker.told[0].Ended }, func() {
+			once(w, w.stopHasReturned, func() {
 				w.plan(fault{"most feeders stay away", func(w *world, _ time.Duration) {
 					for i, c := range w.cards[1:] {
 						c.unplug(time.Duration(i+1) * 50 * time.Second)
@@ -180,18 +160,27 @@ func TestEventsAreWholeThoughTheirFeedersReturnFarApart(t *testing.T) {
 	}
 }
 
-func TestTheCheckerExcusesAHeldVerdictOnlyIfAllReadoutsWithASayGaveUp(t *testing.T) {
-	w := &world{readouts: []*machine{{}, {}, {}}}
-	for i, m := range w.readouts {
-		m.node.FirstBoard, m.node.Boards = i, 1
-	}
-	c := &checker{w: w, unfed: map[ids.Fill]unfedEnd{}}
-	c.gaveUpOnFeeders(1, 0, ids.Of(ids.One(7)))
-	c.noteNoSay(&model.OpenFill{Fill: model.Fill{Number: 1}}, []int{1})
-	if c.askedAgain(1, 7) {
-		t.Error("the event is excused while readout 2 may be fed")
-	}
-	if c.gaveUpOnFeeders(1, 2, nil); !c.askedAgain(1, 7) || c.askedAgain(1, 8) {
-		t.Error("the excuse must cover just the event that was lacked")
+func TestTheNextStartEndsAFillWhoseBoardsStayOff(t *testing.T) {
+	for seed := range uint64(12) {
+		var site *world
+		_, err := play(seed, nil, func(w *world) {
+			site = w
+			w.readoutCount, w.beam, w.rate, w.runs, w.bufferBytes = 3, 9*time.Second, 20, 2, 1_000_000
+			w.fed, w.extraBoard, w.noAftermath = true, false, true
+			w.build()
+			w.plan(fault{"boards stay off", func(w *world, _ time.Duration) {
+				w.dark = w.operator.started
+				for _, m := range w.readouts {
+					m.crash(100*time.Millisecond, true)
+				}
+				w.operator.stopRun(w.dark)
+			}}, 5*time.Second, 40*time.Second)
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if runs := site.checker.told; runs[0].CutShortNs == 0 && runs[0].Totals.DeadTime == 0 || !runs[0].Forced || runs[1].Blocks == 0 || runs[1].Damaged > 0 {
+			t.Errorf("seed %d: the runs are %+v", seed, runs)
+		}
 	}
 }

@@ -4,14 +4,7 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"valmont.example/kestrel/internal/readout/follower"
 )
-
-// hasGivenUp reports whether a readout has ended its fill without its feeders.
-func hasGivenUp(m *machine) bool {
-	return m.running != nil && slices.ContainsFunc(m.running.readout.state.Load().Fills, func(f follower.Fill) bool { return f.Unfed })
-}
 
 // restartAtRandom slows the readouts' disks, and restarts each readout up to twice within a few seconds. It pauses some too.
 func restartAtRandom(w *world) {
@@ -34,37 +27,17 @@ func TestReadoutsWithSlowDisksMayRestartAsTheirFeedersReturn(t *testing.T) {
 		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
 			stallFarm(w, 1500*time.Millisecond)
 			w.after(time.Second, func() { restartUnfed(w, w.readouts) })
-			once(w, func() bool { return w.checker.told[0].Ended }, func() { restartAtRandom(w) })
+			once(w, w.stopHasReturned, func() { restartAtRandom(w) })
 		}))
 	}
 }
 
-// The readouts have given up, and the ledger has yet to hear of it.
-func TestFeedersMayReturnWhileTheSiteEndsTheFillWithoutThem(t *testing.T) {
-	for seed := range shortened(48) {
-		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
-			stallFarm(w, 1500*time.Millisecond)
-			w.after(time.Second, func() { restartUnfed(w, w.readouts) })
-			once(w, func() bool { return !slices.ContainsFunc(w.readouts, func(m *machine) bool { return !hasGivenUp(m) }) }, func() {
-				restartAtRandom(w)
-				for _, c := range w.cards {
-					c.unpluggedUntil = w.now + w.between(0, 2*time.Second)
-				}
-			})
-		}))
-	}
-}
-
-// The paused readout still has the releases that the others have taken back.
-func TestAReadoutMaySleepThroughTheEndOfAFillWithoutFeeders(t *testing.T) {
+func TestAReadoutMaySleepThroughTheReturnOfTheFeeders(t *testing.T) {
 	for seed := range uint64(12) {
 		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
 			stallFarm(w, 1500*time.Millisecond)
 			w.after(time.Second, func() { restartUnfed(w, w.readouts) })
-			ended := func() bool {
-				return w.now > 20*time.Second && w.quorum.leader != nil && len(w.quorum.leader.Ledger.Orders().Open) == 0
-			}
-			once(w, ended, func() { w.readouts[2].pause(1500 * time.Millisecond) })
+			once(w, w.stopHasReturned, func() { w.readouts[2].pause(1500 * time.Millisecond) })
 		}))
 	}
 }
@@ -76,7 +49,7 @@ func TestAReadoutThatWasFedAgainWaitsForItsFeederAfterAnotherRestart(t *testing.
 			stallFarm(w, 1500*time.Millisecond)
 			w.memoryEvents, w.spillEvents = 1000, 0
 			w.after(time.Second, func() { restartUnfed(w, w.readouts) })
-			once(w, func() bool { return w.checker.told[0].Ended }, func() {
+			once(w, w.stopHasReturned, func() {
 				w.plan(fault{"most feeders stay away", func(w *world, _ time.Duration) {
 					for _, c := range w.cards[1:] {
 						c.unplug(20 * time.Second)
@@ -88,33 +61,8 @@ func TestAReadoutThatWasFedAgainWaitsForItsFeederAfterAnotherRestart(t *testing.
 	}
 }
 
-// Only one readout has saved its resolve. While it is down, the others' feeders return and reach the stop.
-func TestAReadoutThatHadResolvedToGiveUpWaitsOnceOthersHaveReachedTheStop(t *testing.T) {
-	for seed := range uint64(12) {
-		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
-			stallFarm(w, 1500*time.Millisecond)
-			w.after(time.Second, func() { restartUnfed(w, w.readouts) })
-			first, others := w.readouts[2], w.readouts[:2]
-			for _, m := range others {
-				m.slowDiskUntil = time.Minute
-			}
-			once(w, func() bool { return hasGivenUp(first) }, func() {
-				first.crash(3*time.Second, false)
-				for _, m := range others {
-					m.slowDiskUntil = 0
-					m.crash(100*time.Millisecond, false)
-				}
-				for _, c := range w.cards {
-					c.unpluggedUntil = w.now
-				}
-			})
-		}))
-	}
-}
-
-// The faults strike as the first readout resolves to give up, so they include dispatchers that know nothing yet, and
-// builders that wake after the fill's end.
-func TestAnyNodeMayFailWhileTheReadoutsGiveUpOnTheirFeeders(t *testing.T) {
+// The faults strike as the stop returns, so they include dispatchers and leaders that know nothing yet.
+func TestAnyNodeMayFailAsTheStopReturnsWithoutTheFeeders(t *testing.T) {
 	for seed := range shortened(96) {
 		wantAllWhole(t, playRefed(t, seed, 5*time.Second, func(w *world) {
 			stallFarm(w, 1500*time.Millisecond)
@@ -124,7 +72,7 @@ func TestAnyNodeMayFailWhileTheReadoutsGiveUpOnTheirFeeders(t *testing.T) {
 					m.slowDiskUntil = 50 * time.Second
 				}
 			}
-			once(w, func() bool { return slices.ContainsFunc(w.readouts, hasGivenUp) }, func() {
+			once(w, w.stopHasReturned, func() {
 				within := pick(w, time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond)
 				for _, m := range slices.Concat(w.readouts, w.farm, w.controls) {
 					lasts := pick(w, 100*time.Millisecond, w.between(0, 4*time.Second))

@@ -1,9 +1,6 @@
 package buffer
 
 import (
-	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -36,17 +33,4 @@ func TestARewindIsDoneOnceAWriteThatBeganAfterItHasReturned(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestSpilledEventsPastTheLastSavedMarkCountAsLacking(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		old := newRig(t, 4<<20)
-		old.beam(2 * time.Second)
-		r := old.crash(func(dir string) { must(t, os.Remove(filepath.Join(dir, journalName))) })
-		must(t, r.Mark(0, 0, nil, nil))
-		before := r.Lacking()
-		if r.End(); !slices.Equal(before, r.Lacking()) {
-			t.Errorf("it was said to lack %v, and after its end it lacks %v", before, r.Lacking())
-		}
-	})
 }

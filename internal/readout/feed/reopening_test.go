@@ -11,26 +11,6 @@ import (
 	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
-func TestAFeederThatReturnsJustAsItsFillEndsIsWelcomedOnceThatIsOpenAgain(t *testing.T) {
-	withPiped(t, func(p *piped) {
-		time.Sleep(time.Second) // so that the next process begins in the middle of the fill
-		p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics})
-		p.stopAt(1)
-		p.runFor(merge.SilentPatience + time.Second)
-		p.wantEnded(true)
-		c := p.connect(hello2(0, 0, 0, 1))
-		if p.runFor(time.Second); p.server.feed.Fills()[0].Fed() {
-			t.Error("the feeder has been welcomed to a fill that has ended")
-		}
-		p.server.MayEndUnfed = func(ids.Fill) (bool, bool) { return false, false } // the ledger has ended the fill
-		p.Reopen()
-		p.runFor(time.Second)
-		c.send(mark2(3, 0, 0), p.packet(0, 2, 4, 5), mark2(3, 10, 2))
-		p.wantHead(2)
-		p.wantWhole(0, 2)
-	})
-}
-
 func TestAFeederIsTakenBackAfterItHasSentEndWithNoStop(t *testing.T) {
 	withPiped(t, func(p *piped) {
 		p.connect(hello, markAt(0, 0), whole(0), endAt(10, 1))
@@ -54,7 +34,6 @@ func (p *piped) restartAtTheEnd(barred *atomic.Bool) {
 	time.Sleep(time.Second)
 	p.End()
 	p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics, Barred: func(ids.Fill) bool { return barred.Load() }})
-	p.server.MayEndUnfed = func(ids.Fill) (bool, bool) { return false, false } // the ledger has ended the fill
 	p.stopAt(1)
 }
 
@@ -87,30 +66,38 @@ func TestANewProcessWelcomesNoFeederToAnEndThatItHasYetToTakeBack(t *testing.T) 
 	})
 }
 
-func TestAFeederThatWasLongAwaitedHasTimeToSendAgain(t *testing.T) {
-	withPiped(t, func(p *piped) {
-		files := disktest.New()
-		restart := func() {
-			must(t, p.Close())
-			var err error
-			p.Buffer, err = buffer.Open(buffer.Config{Disk: files, Fill: 3, Start: p.fill.Start, Block: p.fill.Block, Depth: 2 * time.Second, Metrics: p.metrics})
-			must(t, err)
-			p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics})
-			p.server.MayEndUnfed = func(ids.Fill) (bool, bool) { return false, true }
-			p.stopAt(1)
-		}
-		events := [][]byte{mark2(3, 0, 0), p.packet(0, 2, 4, 5), mark2(3, int64(time.Hour), 2)}
-		restart()
-		p.connect(hello2(0, 0, 0, 1)).send(events...)
-		p.runFor(time.Second)
-		p.wantEnded(true)
-		restart()
-		p.runFor(2 * merge.SilentPatience)
-		c := p.connect(hello2(0, 0, 0, 1))
-		p.runFor(time.Second)
-		p.wantEnded(false)
-		c.send(events...)
-		p.runFor(time.Second)
-		p.wantWhole(0, 2)
-	})
+func TestAReadoutThatRestartsAfterTheStopWaitsUntilItsLastEventsAreBackOrReleased(t *testing.T) {
+	for _, released := range []bool{false, true} {
+		withPiped(t, func(p *piped) {
+			files := disktest.New()
+			restart := func() {
+				must(t, p.Close())
+				var err error
+				p.Buffer, err = buffer.Open(buffer.Config{Disk: files, Fill: 3, Start: p.fill.Start, Block: p.fill.Block, Depth: 2 * time.Second, Metrics: p.metrics})
+				must(t, err)
+				p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics})
+				p.stopAt(1)
+			}
+			events := [][]byte{mark2(3, 0, 0), p.packet(0, 2, 4, 5), mark2(3, int64(time.Hour), 2)}
+			restart()
+			p.connect(hello2(0, 0, 0, 1)).send(events...)
+			p.runFor(time.Second)
+			p.wantEnded(true)
+			restart()
+			p.runFor(2 * merge.SilentPatience)
+			if p.wantEnded(false); released {
+				p.Release(ids.Of(ids.Range{End: 2}))
+				p.runFor(time.Second)
+				p.wantEnded(true)
+				return
+			}
+			c := p.connect(hello2(0, 0, 0, 1))
+			p.runFor(time.Second)
+			p.wantEnded(false)
+			c.send(events...)
+			p.runFor(time.Second)
+			p.wantWhole(0, 2)
+		})
+	}
+
 }

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
@@ -52,16 +54,6 @@ func TestAForcedStopEndsAtTheNextBoundary(t *testing.T) {
 	})
 }
 
-func TestAStopEndsAFillThatNoFeederHasJoined(t *testing.T) {
-	withPiped(t, func(p *piped) {
-		p.stopAt(1)
-		p.runFor(merge.AbsentPatience / 2)
-		p.wantEnded(false)
-		p.runFor(merge.SilentPatience)
-		p.wantEnded(true)
-	})
-}
-
 // A readout that was paused hears of the stop while its feeder's marks still wait in the socket.
 func TestAForcedStopLetsASoundFeederReachTheStop(t *testing.T) {
 	for _, pausedBlocks := range []uint64{0, 3, 20} {
@@ -82,7 +74,6 @@ func TestAForcedStopLetsASoundFeederReachTheStop(t *testing.T) {
 func TestASpareThatStoodByWaitsForItsFeederAtAStop(t *testing.T) {
 	withPiped(t, func(p *piped) {
 		p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics})
-		p.server.MayEndUnfed = func(ids.Fill) (bool, bool) { return false, true } // the other readouts have reached the stop
 		time.Sleep(time.Second)
 		p.stopAt(1)
 		p.runFor(2 * merge.SilentPatience)
@@ -93,19 +84,19 @@ func TestASpareThatStoodByWaitsForItsFeederAtAStop(t *testing.T) {
 	})
 }
 
-func TestAStopWaitsForTheFirstFeederWhileOtherReadoutsEventsDo(t *testing.T) {
+func TestAStopWaitsForTheFirstFeederUntilItIsOrderedNotTo(t *testing.T) {
 	for name, end := range map[string]func(*piped){
 		"the feeder comes": func(p *piped) {
 			p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4, 5), mark2(3, int64(time.Hour), 2))
 			p.wantHead(2)
 		},
-		"the events wait no longer": func(p *piped) { p.server.Heed(merge.Regard{Reached: true}) },
-		"the stop is forced":        func(p *piped) { p.forceStop(1) },
+		"the site has ended the fill": func(p *piped) { p.fill.Abandoned = true; p.stopAt(1) },
+		"the stop is forced":          func(p *piped) { p.forceStop(1) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			withPiped(t, func(p *piped) {
 				p.stopAt(1)
-				p.server.Heed(merge.Regard{Awaited: true, Reached: true})
+				p.server.Heed(merge.Regard{Reached: true})
 				p.runFor(2 * merge.SilentPatience)
 				p.wantEnded(false)
 				end(p)
@@ -114,4 +105,66 @@ func TestAStopWaitsForTheFirstFeederWhileOtherReadoutsEventsDo(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStopWaitsForAReadoutsSecondFeeder(t *testing.T) {
+	for _, hadJoined := range []bool{false, true} {
+		withPiped(t, func(p *piped) {
+			if p.stopAt(1); hadJoined {
+				p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0))
+			}
+			p.connect(hello2(4, 1, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4), mark2(3, int64(time.Hour), 2))
+			p.runFor(3 * merge.SilentPatience)
+			p.wantEnded(false)
+			p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 5), mark2(3, int64(time.Hour), 2))
+			p.wantEnded(true)
+			p.wantWhole(0, 2)
+		})
+	}
+}
+
+func TestAMaskOrAForcedStopEndsTheWaitForAReadoutsSecondFeeder(t *testing.T) {
+	for name, end := range map[string]func(*piped){
+		"a forced stop": func(p *piped) { p.forceStop(1) },
+		"a mask": func(p *piped) {
+			p.server.MasksOf = func(ids.Fill) []model.MaskChange { return []model.MaskChange{{Boards: parcel.SetOf(5)}} }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withPiped(t, func(p *piped) {
+				p.stopAt(1)
+				p.connect(hello2(4, 1, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4), mark2(3, int64(time.Hour), 2))
+				p.runFor(2 * merge.SilentPatience)
+				end(p)
+				p.runFor(time.Second)
+				p.wantEnded(true)
+				p.wantHead(2)
+			})
+		})
+	}
+}
+
+// The readout has no spill, and the backlog is larger than its memory.
+func TestAfterTheBeamABacklogWaitsForRoom(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		const events, each = 2000, 10
+		p.stopAt(1)
+		time.Sleep(time.Hour + time.Minute)
+		c := p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0))
+		go func() {
+			for id := uint64(0); id < events; id += each {
+				c.send(p.packet(id, id+each, 4, 5), mark2(3, int64(id+each)*1000, id+each))
+			}
+		}()
+		for built := uint64(0); built < events; {
+			p.runFor(time.Second)
+			head := p.Newest().NextID
+			if dead := p.metrics.Counter("dead_time_events").Value(); dead > 0 || head == built || head == events && built == 0 || !p.Paced() {
+				t.Fatalf("with %d events built and %d taken, %d are dead time, and the memory is no pressure: %v", built, head, dead, p.Paced())
+			}
+			p.wantWhole(built, head)
+			p.Release(ids.Of(ids.Range{End: head}))
+			built = head
+		}
+	})
 }

@@ -18,7 +18,7 @@ type unreleased struct{}
 func (unreleased) Free(ids.Fill, ids.Set, ids.Set)        {}
 func (unreleased) RecalledBoundaries(ids.Fill) []uint64   { return nil }
 func (unreleased) Reopen(ids.Fill)                        {}
-func (unreleased) Lacking(ids.Fill) ids.Set               { return nil }
+func (unreleased) NotePause(ids.Fill, time.Duration)      {}
 func (unreleased) Rewind(ids.Fill, ids.Set)               {}
 func (unreleased) Rewinding(ids.Fill) bool                { return false }
 func (unreleased) KeepTold(ids.Fill, eventindex.Told)     {}

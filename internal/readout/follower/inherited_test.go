@@ -19,7 +19,6 @@ type lostHalf struct {
 
 var secondHalf = ids.Of(ids.Range{First: 50, End: 100})
 
-func (*lostHalf) Lacking(ids.Fill) ids.Set               { return secondHalf }
 func (b *lostHalf) Free(_ ids.Fill, released, _ ids.Set) { b.released.AddSet(released) }
 func (b *lostHalf) Rewinding(ids.Fill) bool              { return b.rewinding }
 func (b *lostHalf) Rewind(_ ids.Fill, again ids.Set) {
@@ -30,7 +29,7 @@ func (b *lostHalf) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
 	return wire.FillProgress{NextID: 100, Filled: 50, BeamNs: 1e9, Ended: b.ended, Boundaries: []uint64{0}, Released: b.released.Clone()}, true
 }
 
-// endedUnfed is a readout that has given up on its feeders, after they had ended the fill by themselves. All IDs are released,
+// endedUnfed is a readout whose last program has given up on its feeders, after they had ended the fill by themselves. All IDs are released,
 // and the orders that it returns list the second half as dead time.
 func endedUnfed() (*Follower, *lostHalf, model.Orders) {
 	fill := model.Fill{Number: 2, Period: model.Period{Start: time.Now(), Block: time.Second}}
@@ -38,7 +37,7 @@ func endedUnfed() (*Follower, *lostHalf, model.Orders) {
 	f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: b}, State{})
 	f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}})
 	f.Step(fill.Start)
-	f.MayEndUnfed(2)
+	f.edit(2, func(fill *Fill) { fill.Lacked = secondHalf })
 	late := model.LateFill{OpenFill: model.OpenFill{Fill: fill}, Blocks: 1, End: 100, Released: 100, AtBoundary: true, Unfed: secondHalf}
 	return f, b, model.Orders{Version: 2, Fill: &fill, Late: []model.LateFill{late}}
 }
@@ -136,8 +135,7 @@ func TestAReadoutThatWasFedAgainGivesUpOnlyOnceThereIsAReason(t *testing.T) {
 		givesUp := func() bool {
 			f.Step(saved.Orders.Fill.Start)
 			state, _ := f.State()
-			may, _ := f.MayEndUnfed(2)
-			return may || state.Fills[0].Abandoned
+			return state.Fills[0].Abandoned
 		}
 		if givesUp() {
 			t.Errorf("a new process gives up before %s", reason)
@@ -162,25 +160,19 @@ func TestAGrantReleasesNothingThatTheFeedersMayBeAskedForAgain(t *testing.T) {
 	}
 }
 
-// fullOfBacklog is a buffer whose memory a returning feeder has filled, and whose spill has room.
-type fullOfBacklog struct{ unreleased }
-
-func (fullOfBacklog) Progress(ids.Fill, uint64, int) (wire.FillProgress, bool) {
-	return wire.FillProgress{NextID: 100, Filled: 100, BeamNs: 1e9, Boundaries: []uint64{0}, Load: wire.Load{MemoryFill: 1}}, true
+// paused counts the time of which its process has told it.
+type paused struct {
+	unreleased
+	lasted time.Duration
 }
 
-// A pause makes the buffer forget that its feeder is catching up, and the dispatcher would give up on the other feeders.
-func TestAFullMemoryIsNoPressureLongAfterTheStop(t *testing.T) {
-	for after, want := range map[time.Duration]float64{5 * time.Second: 1, 40 * time.Second: 0} {
-		fill := model.Fill{Number: 2, Period: model.Period{Start: time.Now(), Block: time.Second}}
-		fill.External = true
-		orders := model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}}
-		now := fill.Start.Add(after)
-		f := New(now, Config{Buffer: 2 * time.Second, Buffers: fullOfBacklog{}}, State{})
-		f.Obey(orders)
-		call := wire.Call{Epoch: orders.Epoch(), Fills: []wire.FillCall{{FillID: wire.FillIDOf(&fill), StopBlock: 9, Count: 1}}}
-		if got := f.Answer(now, &call).Fills[0].Load.MemoryFill; got != want {
-			t.Errorf("%v into a fill of 9 s, its memory counts as %v full", after, got)
-		}
+func (b *paused) NotePause(_ ids.Fill, lasted time.Duration) { b.lasted += lasted }
+
+func TestABufferHearsOfAPauseBeforeTheDispatcherHearsOfItsMemory(t *testing.T) {
+	fill, b := model.Fill{Number: 2, Period: model.Period{Start: time.Now(), Block: time.Second}}, new(paused)
+	f := New(fill.Start, Config{Buffer: 2 * time.Second, Buffers: b}, State{})
+	f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}})
+	if f.Answer(fill.Start.Add(3*time.Second), &wire.Call{}); b.lasted != 3*time.Second {
+		t.Errorf("the buffer knows of a pause of %v", b.lasted)
 	}
 }
