@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/siteversion"
@@ -23,12 +25,20 @@ func (r *rig) readoutsSay(beat nodeapi.Heartbeat) {
 	}
 }
 
-// fedRig has a fill of one block that feeders send. The verdicts on all of it lack boards.
-func fedRig(t *testing.T) (r *rig, incomplete segment.ID) {
-	r = newRig(t, 2)
+// fedAt has a fill of one block that feeders send. Only readouts up to site version 3 give up on them.
+func fedAt(t *testing.T, version siteversion.Version) *rig {
+	r := newRig(t, 2)
+	r.txn.Head.SiteVersion = version
+	r.txn.SaveHead()
 	r.fills.Get(1).External = true
 	r.fills.Save(r.fills.Get(1))
 	r.cut(1, false)
+	return r
+}
+
+// fedRig has such a fill, and the verdicts on all of it lack boards.
+func fedRig(t *testing.T) (r *rig, incomplete segment.ID) {
+	r = fedAt(t, siteversion.Third)
 	return r, r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
 }
 
@@ -96,10 +106,7 @@ func TestAFillThatEndsWithItsFeedersDefersNothing(t *testing.T) {
 func TestDeadTimeThatFeedersMayFillIsNotFreed(t *testing.T) {
 	for name, endWait := range waysToEndTheWait {
 		t.Run(name, func(t *testing.T) {
-			r := newRig(t, 2)
-			r.fills.Get(1).External = true
-			r.fills.Save(r.fills.Get(1))
-			r.cut(1, false)
+			r := fedAt(t, siteversion.Third)
 			r.park(graded(parcel.ProvisionalDead, span(0, 100)), 1, 3)
 			r.endUnfed()
 			r.judgedFrom()
@@ -159,10 +166,7 @@ func TestHeldVerdictsCountOnceTheWaitForFeedersEnds(t *testing.T) {
 }
 
 func TestABlockOfDeadTimeStaysOpenUntilItIsKnownWhetherFeedersMayFillIt(t *testing.T) {
-	r := newRig(t, 2)
-	r.fills.Get(1).External = true
-	r.fills.Save(r.fills.Get(1))
-	r.cut(1, false)
+	r := fedAt(t, siteversion.Third)
 	r.park(graded(parcel.ProvisionalDead, span(0, 100)), 1, 3)
 	r.pass(10 * time.Second)
 	if r.judgedFrom(); r.blocks(1)[0].State != model.Open {
@@ -173,10 +177,7 @@ func TestABlockOfDeadTimeStaysOpenUntilItIsKnownWhetherFeedersMayFillIt(t *testi
 // The readouts give up on their feeders seconds before the ledger hears of the fill's end.
 func TestDeadTimeCannotBeFreedBeforeTheEndOfAFillWithoutFeeders(t *testing.T) {
 	for _, fed := range []bool{false, true} {
-		r := newRig(t, 2)
-		r.fills.Get(1).External = true
-		r.fills.Save(r.fills.Get(1))
-		r.cut(1, false)
+		r := fedAt(t, siteversion.Third)
 		if fed {
 			r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout, Index: 1}, FedFill: 1}, r.clock)
 		}
@@ -191,11 +192,7 @@ func TestDeadTimeCannotBeFreedBeforeTheEndOfAFillWithoutFeeders(t *testing.T) {
 // The previous program would refuse to lead if the wait were on record.
 func TestNothingWaitsForFeedersBeforeSiteVersionThree(t *testing.T) {
 	for _, judgedBeforeTheEnd := range []bool{true, false} {
-		r := newRig(t, 2)
-		r.txn.Head.SiteVersion = siteversion.Second
-		r.fills.Get(1).External = true
-		r.fills.Save(r.fills.Get(1))
-		r.cut(1, false)
+		r := fedAt(t, siteversion.Second)
 		if !judgedBeforeTheEnd {
 			r.endUnfed()
 		}
@@ -227,10 +224,7 @@ func TestAForcedStopReachesTheDispatcherOfAnEndedFill(t *testing.T) {
 
 // The dead time is from while a feeder was there, so no readout's giving up has caused it.
 func TestAClosedBlockDoesNotBeginToAwaitFeedersAtItsFillsEnd(t *testing.T) {
-	r := newRig(t, 2)
-	r.fills.Get(1).External = true
-	r.fills.Save(r.fills.Get(1))
-	r.cut(1, false)
+	r := fedAt(t, siteversion.Third)
 	r.park(graded(parcel.ProvisionalDead, span(0, 100)), 1, 3)
 	r.pass(time.Second)
 	r.Heard(&nodeapi.Heartbeat{Node: site.Node{Role: site.Readout, Index: 1}, FedFill: 1}, r.clock)
@@ -244,10 +238,7 @@ func TestAClosedBlockDoesNotBeginToAwaitFeedersAtItsFillsEnd(t *testing.T) {
 
 // Control does not hear the readouts, which may have restarted and given up since they last said that they were fed.
 func TestOldNewsOfAFeederDoesNotLetDeadTimeBeFreed(t *testing.T) {
-	r := newRig(t, 2)
-	r.fills.Get(1).External = true
-	r.fills.Save(r.fills.Get(1))
-	r.cut(1, false)
+	r := fedAt(t, siteversion.Third)
 	r.readoutsSay(nodeapi.Heartbeat{FedFill: 1})
 	r.readoutsUnheard = true
 	r.pass(30 * time.Second)
@@ -258,5 +249,51 @@ func TestOldNewsOfAFeederDoesNotLetDeadTimeBeFreed(t *testing.T) {
 	r.endUnfed()
 	if r.judgedFrom(); !r.blocks(1)[0].AwaitsResults {
 		t.Errorf("after the fill's end, the block is %+v", r.blocks(1)[0])
+	}
+}
+
+func TestHeldVerdictsOutlastTheUpgradeToSiteVersionFour(t *testing.T) {
+	r, _ := endedUnfed(t)
+	r.txn.Head.SiteVersion = siteversion.Fourth
+	r.txn.SaveHead()
+	r.pass(time.Second)
+	r.readoutsUnheard = true
+	r.elect()
+	r.pass(time.Second)
+	r.readoutsSay(nodeapi.Heartbeat{Leftovers: []ids.Fill{1}, Awaited: 1, FillsEnded: 1})
+	r.judgedFrom()
+	r.wantHeld(60)
+}
+
+// standStill stops the fill, whose feeders then send nothing.
+func (r *rig) standStill() {
+	_, err := r.StopRun("op", 0, r.clock)
+	r.must(err)
+	_, err = r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Total: 1, Wait: nodeapi.FeederWait{Readouts: []int{1}, StillFor: time.Minute}}, r.clock)
+	r.must(err)
+}
+
+func TestAWaitForFeedersHoldsUpNoEarlierBlock(t *testing.T) {
+	r := fedAt(t, siteversion.Fourth)
+	r.standStill()
+	r.park(graded(parcel.ProvisionalIncomplete, span(0, 100)), 1, 3)
+	r.pass(10 * time.Second)
+	if r.judgedFrom(); r.blocks(1)[0].State == model.Open || !r.Runs()[0].AwaitsFeeders {
+		t.Errorf("the run is %+v, and its first block %+v", r.Runs()[0], r.blocks(1)[0])
+	}
+}
+
+// The previous program would refuse to lead if the standstill were on record. A run control would give up on a conflict.
+func TestANewLeaderLetsTheNextStartBeRepeatedAtEitherSiteVersion(t *testing.T) {
+	for _, version := range []siteversion.Version{siteversion.Third, siteversion.Fourth} {
+		r := fedAt(t, version)
+		r.standStill()
+		r.pass(time.Second)
+		r.elect()
+		r.pass(time.Second)
+		_, err := r.StartRun("op", userapi.StartRun{Block: time.Second, External: true}, nil, r.clock)
+		if stored := r.fills.Get(1).StoodStill; !errors.Is(err, rpc.ErrNotReady) || stored != (version == siteversion.Fourth) {
+			t.Errorf("at site version %d the start gets %v, and the standstill is stored: %v", version, err, stored)
+		}
 	}
 }

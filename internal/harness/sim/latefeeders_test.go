@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// The readouts restart, and their feeders stay away until long after the stop has ended the fill.
-func TestWhatFeedersBringAfterTheFillHasEndedWithoutThemIsInItsTail(t *testing.T) {
+// The readouts restart, and their feeders stay away until long after the stop has returned.
+func TestWhatFeedersBringAfterTheStopHasReturnedIsInTheStoppedRun(t *testing.T) {
 	for seed := range uint64(24) {
 		var site *world
 		_, err := play(seed, nil, func(w *world) {
@@ -24,19 +24,14 @@ func TestWhatFeedersBringAfterTheFillHasEndedWithoutThemIsInItsTail(t *testing.T
 					}
 				}
 			}}, 5*time.Second, 90*time.Second)
-			w.plan(fault{"time for the tail", func(*world, time.Duration) {}}, 100*time.Second, 10*time.Second)
 		})
 		if err != nil {
 			t.Fatal(err)
 		}
-		runs := site.checker.told
-		stopped, tail := runs[0], runs[len(runs)-1]
-		if stopped.Totals.DeadTime > 0 {
-			t.Errorf("seed %d: %d events that the feeders held are dead time in the stopped run", seed, stopped.Totals.DeadTime)
-		}
+		stopped := site.checker.told[0]
 		atStop := site.cards[0].drivers[0].schedule.IDAt(int64(site.checker.stopAsked[stopped.Fill].Sub(stopped.Start)))
-		if lost := tail.Totals.DeadTime + tail.Totals.Incomplete; !tail.Late || tail.IDs.End < atStop || lost > 0 {
-			t.Errorf("seed %d: the stop came at ID %d, and the last run has the IDs %v, of which %d are lost", seed, atStop, tail.IDs, lost)
+		if wantAllWhole(t, site); stopped.IDs.End < atStop || stopped.CutShortNs > 0 {
+			t.Errorf("seed %d: the stop came at ID %d, and the run has the IDs %v", seed, atStop, stopped.IDs)
 		}
 	}
 }

@@ -173,13 +173,13 @@ func TestTheNextStartEndsAFillWhoseBoardsStayOff(t *testing.T) {
 				for _, m := range w.readouts {
 					m.crash(100*time.Millisecond, true)
 				}
-				w.operator.stopRun(w.dark)
+				w.after(3*time.Second, func() { w.operator.stopRun(w.dark) })
 			}}, 5*time.Second, 40*time.Second)
 		})
 		if err != nil {
 			t.Fatal(err)
 		}
-		if runs := site.checker.told; runs[0].CutShortNs == 0 && runs[0].Totals.DeadTime == 0 || !runs[0].Forced || runs[1].Blocks == 0 || runs[1].Damaged > 0 {
+		if runs := site.checker.told; runs[0].CutShortNs == 0 || !runs[0].Forced || runs[1].Blocks == 0 || runs[1].Damaged > 0 {
 			t.Errorf("seed %d: the runs are %+v", seed, runs)
 		}
 	}

@@ -124,19 +124,20 @@ func TestAStopWaitsForAReadoutsSecondFeeder(t *testing.T) {
 }
 
 func TestAMaskOrAForcedStopEndsTheWaitForAReadoutsSecondFeeder(t *testing.T) {
+	wait := map[string]time.Duration{"a forced stop": merge.SilentPatience, "a mask from an ID past the stop": time.Second}
 	for name, end := range map[string]func(*piped){
 		"a forced stop": func(p *piped) { p.forceStop(1) },
-		"a mask": func(p *piped) {
-			p.server.MasksOf = func(ids.Fill) []model.MaskChange { return []model.MaskChange{{Boards: parcel.SetOf(5)}} }
+		"a mask from an ID past the stop": func(p *piped) {
+			p.server.MasksOf = func(ids.Fill) []model.MaskChange { return []model.MaskChange{{Boards: parcel.SetOf(5), FromID: 1000}} }
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withPiped(t, func(p *piped) {
 				p.stopAt(1)
 				p.connect(hello2(4, 1, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4), mark2(3, int64(time.Hour), 2))
-				p.runFor(2 * merge.SilentPatience)
+				p.runFor(merge.SilentPatience / 2)
 				end(p)
-				p.runFor(time.Second)
+				p.runFor(wait[name])
 				p.wantEnded(true)
 				p.wantHead(2)
 			})

@@ -59,7 +59,7 @@ func (m *merger) mask(changes []model.MaskChange, firstBoard int) {
 		l.masked = own == 0 && all > 0
 		l.noisy = l.masked && !m.cutOff && (l.noisy || len(l.packets) > 0 && l.packets[0].Fill() > noisyAbove)
 	}
-	m.masks, m.maskedBoards = changes, m.boards-all
+	m.masks, m.firstBoard, m.maskedBoards = changes, firstBoard, m.boards-all
 	m.unfedMasked = all > 0 && all < m.boards && fed == all
 	m.noteComingUnmasks(changes, from)
 	m.noteDueMask(changes[from+1:])
@@ -96,6 +96,28 @@ func (m *merger) noteComingUnmasks(changes []model.MaskChange, current int) {
 	for _, l := range m.lanes {
 		l.awaitsUnmask = needed > 0 && worthWaitingFor == needed && !l.masked && l.maskedBy(changes[current])
 	}
+}
+
+// awaitsNeededBoards reports whether the next mark waits for a board that the newest change of mask leaves unmasked. After a
+// stop the head may never reach that change's first ID, but the change also covers the earlier events that wait for its boards.
+func (m *merger) awaitsNeededBoards() bool {
+	var newest model.MaskChange
+	if len(m.masks) > 0 {
+		newest = m.masks[len(m.masks)-1]
+	}
+	unmasked := func(first, count int) (boards int) {
+		for b := first; b < first+count; b++ {
+			if !newest.Boards.Has(b) {
+				boards++
+			}
+		}
+		return boards
+	}
+	awaited := unmasked(m.firstBoard, m.boards)
+	for l := range m.feeders(func(l *lane) bool { return len(l.marks) > 0 || l.last != nil && l.last.end }) {
+		awaited -= unmasked(int(l.FirstBoard), int(l.Boards))
+	}
+	return awaited > 0
 }
 
 // maskedBy reports whether a change masks all of the lane's boards.

@@ -40,7 +40,7 @@ type merger struct {
 	restarted bool
 	// cutOff means that no dispatcher has lately called, so an unmask would go unheard.
 	cutOff bool
-	// stopping means that the fill is due to end, so that only a lack of room ends the wait for an unmasked lane.
+	// stopping means that the fill is due to end, and waits for its feeders.
 	stopping bool
 
 	head  eventindex.Head
@@ -51,6 +51,8 @@ type merger struct {
 	unfedMasked bool
 	// masks has the fill's changes of mask.
 	masks []model.MaskChange
+	// firstBoard is the first of the readout's boards.
+	firstBoard int
 	// maskedBoards counts the readout's boards that are masked.
 	maskedBoards int
 	// dueMaskID is the first ID of a change of mask from which only the lanes that it masks keep the head, or 0.
@@ -219,12 +221,14 @@ func (m *merger) next(now time.Duration, pressed bool) (next mark, ok bool) {
 	if !led {
 		next.arrived = m.unledSince(next)
 	}
+	// After a stop, only a lack of room or a mask ends the wait for a board.
+	excused := pressed || m.stopping && !m.awaitsNeededBoards()
 	patience := m.patience
-	if !pressed || !led { // to go on with only masked lanes would save no event
+	if !excused || !led { // to go on with only masked lanes would save no event
 		patience = max(patience, SilentPatience)
 	}
 	overdue := now-next.arrived >= patience
-	leaves := overdue && (!m.stopping || pressed && led) // even a lane that is not masked
+	leaves := overdue && (!m.stopping || excused && led) // even a lane that is not masked
 	if !m.short && m.boardsOf(func(*lane) bool { return true }) < m.boards {
 		if m.short = leaves || (overdue || pressed) && m.unfedMasked; !m.short {
 			return next, false
