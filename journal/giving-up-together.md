@@ -10,7 +10,7 @@ Most failures had one cause. Each readout gave up by its own timer, and its last
 
 ## The rule
 
-A readout's giving up is a promise that it takes no feeder until it has opened the fill again. The readouts make that promise together, and keep it across restarts ([`givingup.go`](../internal/readout/follower/givingup.go)).
+A readout's giving up is a promise that it takes no feeder until it has opened the fill again. The readouts make that promise together, and keep it across restarts (`givingup.go`).
 
 | Option | Outcome |
 |---|---|

@@ -114,20 +114,20 @@ var Steps = []Step{
 		Changes: map[string]string{
 			// Each package that has changed has one entry, in alphabetical order.
 			"control/ledger": "A record has the histograms of a family of menus. A store's record says whether its disk has a mark yet. " +
-				"A fill's record lists the events that blocks have gained since their boards were checked.",
+				"A fill's record lists the events that blocks have gained since their boards were checked, and says whether its stop has returned without its feeders.",
 
 			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind.",
 
-			"proto/model": "A menu has the histograms of its file. The status says whether commits may be lost.",
+			"proto/model": "A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders.",
 
 			"proto/nodeapi": "A store says whether its mount leaves no note on its machine. " +
-				"Samples of the boards say which events they are from, and may have checksums. The previous program can ignore both.",
+				"Samples of the boards say which events they are from, and may have checksums. A report of blocks says whose feeders a stop waits for. The previous program can ignore all of that.",
 
 			"proto/rpc": "A client no longer asks a member that has refused it whether it leads.",
 
 			"proto/userapi": "A start, switch or move may bring histograms. An acknowledgement may call a change usual.",
 
-			"proto/wire": "A call and a status may end by saying how far readouts are with giving up on their feeders. Builders stand by for readouts too.",
+			"proto/wire": "Builders stand by for readouts too.",
 		},
 	},
 	// The next site version goes here.

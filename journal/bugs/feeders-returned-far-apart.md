@@ -10,7 +10,7 @@ The dispatcher waited 30 s after the first feeder's return, and then built witho
 |---|---|
 | A longer limit | Rejected. No time is long enough after a power cut, and the wait holds up nothing, since the run has ended |
 | Build after 30 s, hold the verdicts back, and withhold the release | Not built. Every other part takes a durable result for a release, which is how [an old release came back](an-old-release-came-back.md). The tail's verdicts would have to be held too |
-| Leave the events in the readouts until the feeders are back, the next fill starts, or an operator gives up on them | Chosen, in [`stragglers.go`](../../internal/dispatch/host/stragglers.go). The operator's word is a mask, `node absent` or `run stop --force`. The last sets the fill's old field `forced`, so no format is new |
+| Leave the events in the readouts until the feeders are back, the next fill starts, or an operator gives up on them | Chosen, in `stragglers.go`. The operator's word is a mask, `node absent` or `run stop --force`. The last sets the fill's old field `forced`, so no format is new |
 
 The limit existed twice, and the second applied only to readouts with no spill. Once one readout's feeders have returned to an ended fill, both apply only after the operator's word. A readout that runs out of room still ends the wait.
 
