@@ -211,10 +211,18 @@ func TestAStuckReadoutIsAwaitedThenSkippedThenTakenBack(t *testing.T) {
 
 func TestSpilledEventsWaitForASkippedReadoutWhileThatLosesNothing(t *testing.T) {
 	for name, end := range map[string]func(r *rig){
-		"it is back":      func(r *rig) { r.start(2) },
-		"it is absent":    func(r *rig) { r.setStanding("readout-2", model.Absent) },
-		"a spill is full": func(r *rig) { r.machines[0].spillFill = spillNeeded },
-		"it is masked":    func(r *rig) { r.mask(true, 4, 5) },
+		"it is back":   func(r *rig) { r.start(2) },
+		"it is absent": func(r *rig) { r.setStanding("readout-2", model.Absent) },
+		"it is back after the spills have filled": func(r *rig) {
+			for _, fill := range []float64{0.95, 1} {
+				r.machines[0].spillFill = fill
+				if r.run(3 * time.Second); r.ids(1, all).Has(firstID + 2000) {
+					t.Errorf("a spill with a fill of %v had the spilled events built without it", fill)
+				}
+			}
+			r.start(2)
+		},
+		"it is masked": func(r *rig) { r.mask(true, 4, 5) },
 		"it is back after a stop": func(r *rig) {
 			r.stopRun()
 			if r.run(5 * time.Second); r.ids(1, all).Has(firstID + 2000) {
@@ -253,6 +261,23 @@ func TestAReadoutThatIsBackWithinHalfTheBufferIsNotSkippedHoweverFullTheRestAre(
 		r.run(time.Second)
 		r.finish(1)
 		r.wantAllWhole(1)
+	}
+}
+
+func TestAReadoutThatComesBackFullEndsTheWaitForAnotherOnlyAfterAMoment(t *testing.T) {
+	for gap, skipped := range map[time.Duration]bool{600 * ms: false, 3 * time.Second: true} {
+		r := newRig(t, 5)
+		r.startRun()
+		r.run(time.Second)
+		first, last := (r.builder.at+3)%5, (r.builder.at+4)%5
+		r.kill(first)
+		r.kill(last)
+		r.run(6 * time.Second)
+		r.machines[first].memoryFill = 0.8
+		r.start(first)
+		if r.run(gap); len(r.ids(1, without(last))) > 0 != skipped {
+			t.Errorf("after %v, %v are built without the other", gap, r.ids(1, without(last)))
+		}
 	}
 }
 

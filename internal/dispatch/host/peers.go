@@ -15,8 +15,6 @@ const (
 	memoryPressed = 0.75
 	// A spill that takes nothing counts as spillPressed once its readout's memory is this full.
 	unspilledPressed = 0.55
-	// Events that are already in the spills go on waiting for a stuck readout, until a spill is this full.
-	spillNeeded = 0.95
 	// endedWaitsFor is how long events that cannot be spilled wait for a silent readout at a fill's end, before its mask is
 	// asked for. If no feeder is waited for, they are then built without it.
 	endedWaitsFor = 30 * time.Second
@@ -30,6 +28,7 @@ type peer struct {
 	heard    time.Time // that, or when its silence began to count
 	reached  time.Time // when some builder last could, or none had said
 	called   time.Time // of the call that it has not answered, or zero
+	awayAt   time.Time // when it was last found to have been silent for long, or zero
 	delay    delay
 	// asked lists the fills that the last call to it named, and brief says whether that call was brief.
 	asked []wire.FillID
@@ -168,6 +167,9 @@ func (l *lead) judgePeers(now time.Time) {
 		if s := l.session; s.reaching[i] > 0 || s.said == 0 && now.Sub(p.reached) <= 2*l.stuckAfter() {
 			p.reached = now
 		}
+		if now.Sub(p.heard) > l.grace() {
+			p.awayAt = now
+		}
 		stuck := current != nil && l.stuck(now, current, i)
 		spillFill := spillFill
 		if l.silent(now, i) {
@@ -205,20 +207,24 @@ func (l *lead) servesBuilders(now time.Time, readout int) bool {
 
 // hopeful reports whether spilled events should still wait for a readout for which the live beam no longer waits.
 // Spilled events hold nothing up, and building them without the readout would let a short delay spoil the whole spill.
+// They wait however full the spills are, since the room that they take could go only to events that lack the readout too.
 // This holds after a stop too, so the fill then ends only once the readout is back, masked or recorded as absent.
-func (l *lead) hopeful(now time.Time, t *tracker) bool {
+func (l *lead) hopeful(t *tracker) bool {
 	for i, p := range l.peers {
 		if p.givenUp && !l.masked(t, i) && !l.absent(i) {
-			spillFill, _ := l.fullest(now, t, func(f *follower) float64 { return f.Load.SpillFill })
-			return spillFill < spillNeeded
+			return l.node.Dispatch.SpillBytes > 0
 		}
 	}
 	return false
 }
 
 // fullest is how full the fullest spill and memory are among the readouts that are waiting. The tracker may be nil.
+// A readout that has just come back does not count yet. It is full from its own absence, and others may be about to follow it.
 func (l *lead) fullest(now time.Time, t *tracker, spillOf func(*follower) float64) (spill, memory float64) {
 	for i := 0; t != nil && i < len(t.readouts); i++ {
+		if now.Sub(l.peers[i].awayAt) < l.grace() {
+			continue
+		}
 		if f := &t.readouts[i]; (spillOf(f) > spill || f.Load.MemoryFill > memory) && !l.stuck(now, t, i) && f.Counts() {
 			spill, memory = max(spill, spillOf(f)), max(memory, f.Load.MemoryFill)
 		}
