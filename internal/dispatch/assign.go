@@ -69,6 +69,9 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	if !d.planner.HasRoom(now, b.free() < timing.Depth) {
 		return fromFresh, ids.Range{}
 	}
+	if r := d.lookAhead(now, fresh); !r.Empty() {
+		return fromFresh, r
+	}
 	if r := firstFrom(fresh, d.planner.FeasibleFrom(now)); !r.Empty() && !d.gathering(now, b, r) {
 		return fromFresh, r
 	}
@@ -83,6 +86,17 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 		return fromFresh, fresh[0]
 	}
 	return fromFresh, ids.Range{}
+}
+
+// lookAhead returns the newest few IDs, if they are due to be built out of turn.
+func (d *Dispatcher) lookAhead(now time.Duration, fresh ids.Set) ids.Range {
+	const events, every = 8, 250 * time.Millisecond
+	if !d.LookAhead || now < d.lookAt || len(fresh) == 0 {
+		return ids.Range{}
+	}
+	d.lookAt = now + every
+	newest := fresh[len(fresh)-1]
+	return ids.Range{First: newest.End - min(newest.Len(), events), End: newest.End}
 }
 
 // firstFrom is the first range of the IDs of s that are not below id.

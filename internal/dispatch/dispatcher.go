@@ -122,6 +122,9 @@ type Dispatcher struct {
 
 	// DeferBacklog leaves spilled events where they are for now.
 	DeferBacklog bool
+	// LookAhead has a few of the newest events built out of turn, now and then. They show the present state of the boards.
+	LookAhead bool
+	lookAt    time.Duration // the earliest time for the next such slice
 	// Counts rises until the caller resets it.
 	Counts
 }

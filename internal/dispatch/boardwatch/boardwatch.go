@@ -75,6 +75,16 @@ func (w *Watch) Forget(firstBoard, boards int) {
 	maps.DeleteFunc(w.streaks, func(board int, _ *streak) bool { return board >= firstBoard && board < firstBoard+boards })
 }
 
+// Suspects reports whether some board that is not masked was sick when it was last seen, which was before the given ID.
+func (w *Watch) Suspects(id uint64) bool {
+	for board, s := range w.streaks {
+		if !w.watched.Has(board) && s.lastID < id {
+			return true
+		}
+	}
+	return false
+}
+
 // Beam describes the present moment of a fill.
 type Beam struct {
 	EventsPerS float64

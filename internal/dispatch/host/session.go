@@ -145,9 +145,17 @@ func (s *session) tick(now time.Time) {
 		d.Load(at, i, load)
 	}
 	d.DeferBacklog = s.lead.hopeful(s.fill)
+	d.LookAhead = s.suspectsBoards()
 	s.orders = d.Tick(at, s.orders)
 	n.out.CallAll = d.ReleaseOverdue(at) || n.out.CallAll
 	s.assign(now)
+}
+
+// suspectsBoards reports whether a board was sick in slices that are well behind the beam. A farm that is short could take
+// many seconds to find out whether it still is, and every event until its mask would be incomplete.
+func (s *session) suspectsBoards() bool {
+	next, behind := s.fill.vote.NextID, uint64(s.fill.rate.perS*s.lead.node.Dispatch.Timing.Park.Seconds())
+	return !s.fill.ordered.Stop && s.boards.Suspects(next-min(behind, next))
 }
 
 // revise sends the builders a new Setup, ahead of any slice that depends on it.
