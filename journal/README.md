@@ -22,6 +22,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [dispatch-hosts.md](dispatch-hosts.md): Dispatch on farm nodes, the cost of the readouts' loads, and one way to stop a fill.
 - [the-calendar.md](the-calendar.md): Why builders do not take turns by a calendar, with the figures of its prototype.
 - [a-faltering-builder.md](a-faltering-builder.md): Hedging a hung or limping builder before its slice is late.
+- [work-that-advances.md](work-that-advances.md): Which deadlines limited a whole piece of work, and what replaced them.
 - [a-limit-that-confirms-itself.md](a-limit-that-confirms-itself.md): How the window followed a false limit on crowded hosts, the changes that ended it, and what a long stall still costs.
 - [a-site-with-slow-slices.md](a-site-with-slow-slices.md): Why the planner throttled a site that had room, and what is left of its faults at the peak.
 - [the-control-of-load.md](the-control-of-load.md): The planner as a package of its own, when it climbs and comes down, and the estimates that could not be deleted.
@@ -249,8 +250,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-race-in-etcd.md](bugs/a-race-in-etcd.md): A harmless data race inside etcd failed a test.
 - [a-removed-rule-still-deleted-freed-events.md](bugs/a-removed-rule-still-deleted-freed-events.md): A lifecycle rule that had been removed still deleted freed events.
 - [a-replaced-dispatchers-level-stayed.md](bugs/a-replaced-dispatchers-level-stayed.md): A replaced dispatcher's prescale level stayed for ever.
+- [a-restart-spoiled-the-old-spill.md](bugs/a-restart-spoiled-the-old-spill.md): A readout's short absence made events incomplete that all readouts had spilled.
 - [a-revised-block-was-good-unchecked.md](bugs/a-revised-block-was-good-unchecked.md): A revised block was good without a check.
 - [a-rule-in-another-dialect.md](bugs/a-rule-in-another-dialect.md): A lifecycle rule that was not understood passed for none.
+- [a-short-farm-masked-a-sick-board-late.md](bugs/a-short-farm-masked-a-sick-board-late.md): A short farm masked a sick board late, and its stop seemed to hang.
 - [a-stopped-site-did-not-open.md](bugs/a-stopped-site-did-not-open.md): A stopped site that was more than one site version behind did not open.
 - [a-stray-archive-unfiled-volumes-for-ever.md](bugs/a-stray-archive-unfiled-volumes-for-ever.md): A leftover archive was never deleted, and made the ledger write manifests without end.
 - [a-stuck-board-passed-in-a-backlog.md](bugs/a-stuck-board-passed-in-a-backlog.md): A stuck board passed in a backlog.
@@ -432,6 +435,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [one-bit-in-the-applied-index.md](bugs/one-bit-in-the-applied-index.md): One bit in etcd's applied index spread an old ledger.
 - [overlapping-spill-records.md](bugs/overlapping-spill-records.md): A second restart dropped spilled events.
 - [own-folder-skips-the-guards.md](bugs/own-folder-skips-the-guards.md): A user's own folder skips the transfer's guards.
+- [parcels-outlasted-their-segments.md](bugs/parcels-outlasted-their-segments.md): Parcels that took over 2.55 s were sent again for ever.
 - [parking-uses-up-the-buffer.md](bugs/parking-uses-up-the-buffer.md): A short farm used up the buffer's room, and then had dead time.
 - [raw-names-collide.md](bugs/raw-names-collide.md): A second setting's raw file has another stream's name.
 - [readers-pass-destroyed-blocks.md](bugs/readers-pass-destroyed-blocks.md): `events` and `replay` pass over destroyed blocks.

@@ -11,7 +11,7 @@ Some that had failed or stalled there passed when they were run again with less 
 | N3 `freed_though_results_may_return` | A command is refused | Control now takes no user's command while revocations are unproved. With `--as-node`, it passes | `TestOnlyANodeMayGiveUpTheStoresThatCouldKnowOfARevocation` |
 | C10 `line_off_yield` | No block is good | Two of its boards always send the same empty payload, and stuck boards now flag their blocks. The row's other script passes | `TestABlockIsGoodForALineOnlyIfThatWasOnThroughout` |
 | U2 `fill_is_100_percent_although_its_tail_lost_events` | No tail opens | By reading, the site now waits for the third feeder, on purpose | `internal/dispatch/host/stragglers_test.go` |
-| W7 `slipped_start_boards_go_unmasked_in_two_steps` | **Its stop did not end within 60 s,** twice | Not traced | None |
+| W7 `slipped_start_boards_go_unmasked_in_two_steps` | **Its stop did not end within 60 s,** twice | [Traced since](../bugs/a-short-farm-masked-a-sick-board-late.md): the stop has a minute of work | `internal/dispatch/lookahead_test.go` |
 | N30 `masked_board_judges_in_two_steps` | Does not reach its case | The ladder no longer built its events in two steps | Not looked for |
 | J4 `free_call_needs_keys_on_control` | Could not run | Control did not answer, on crowded cores. It was not run again | |
 | L2, L8 and U3, one script each | Could not run | A checkout changed under one, and two lacked a program. They were not run again | |
