@@ -59,7 +59,7 @@ type appender struct {
 	// extended means that the segment's life is over and its first parcel is still arriving. It then ends with that
 	// parcel, at a fence, or when no byte has come for as long as its life. It has no whole parcel, so nothing waits for it.
 	extended bool
-	fences uint64 // how many the store had had when the writer was told of the segment
+	fences   uint64 // how many the store had had when the writer was told of the segment
 
 	acked    int64
 	syncedAt time.Time // when the last sync began

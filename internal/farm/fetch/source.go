@@ -29,8 +29,8 @@ type source struct {
 	granted    []Request    // in the order of their answers
 	owingSince time.Time    // when it began to owe an answer, or last made headway with one
 	owingFrom  int64        // the bytes that had been received by then
-	stalled    bool // its last connection was closed for that, and none has carried padding since
-	inFlight   int  // the most bytes that conn can have on their way, or 0 if it is not throttled
+	stalled    bool         // its last connection was closed for that, and none has carried padding since
+	inFlight   int          // the most bytes that conn can have on their way, or 0 if it is not throttled
 	unsent     []byte
 	eventBytes float64        // the mean record
 	saved      float64        // the share of the records' bytes that packing can be expected to save
