@@ -124,12 +124,15 @@ func TestFeedersThatTrickleDoNotCostTheNextFill(t *testing.T) {
 	}
 }
 
-// aged is a readout's buffer whose events were already a minute old when they arrived.
+// aged is a readout's buffer whose events were already a minute old when they arrived. It has no spill, so they all stay in memory.
 type aged struct{ *machine }
 
 func (b aged) Progress(fill ids.Fill, fromBlock uint64, count int) (wire.FillProgress, bool) {
 	p, open := b.machine.Progress(fill, fromBlock, count)
 	p.Load.Age += time.Minute
+	if waiting := p.Released.Missing(ids.Range{First: firstID, End: p.NextID}); len(waiting) > 0 {
+		p.Load.Oldest = waiting[0].First
+	}
 	return p, open
 }
 
