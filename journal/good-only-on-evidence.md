@@ -38,6 +38,14 @@ Only the chosen design was built. The others were rejected on paper.
 
 In two steps, a site fetches about ten more whole events a second, and every slice of a single event. Where a slow readout's boards are fetched last, those slices wait for it.
 
+## The checks
+
+The change is commit `80f17e2e` and the five before it. The testers' six scripts all failed before it, and passed three times of three after it.
+
+Twenty-seven sound fills each had three of these killed in turn: a farm node, the whole farm, the leader and the dispatcher. Their blocks lasted from 0.2 to 5 s, at 20 or 500 events a second. No block was flagged or left unchecked.
+
+One schedule of the record's checker kills the whole farm together with the leader, and later rolls the ledger back. It left 58 blocks unchecked, against 55 before the change, since those faults destroy the samples.
+
 ## What is left
 
 - A board that has changed, but is too quiet to miss 30 changes in 30 s, holds up no block.
