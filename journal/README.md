@@ -72,6 +72,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [decisions-are-the-record.md](decisions-are-the-record.md): Why closed blocks alone say where a mask or menu began.
 - [commands-wait-for-evidence.md](commands-wait-for-evidence.md): Commands wait for evidence of where the beam is.
 - [every-node-keeps-the-time.md](every-node-keeps-the-time.md): A new leader asks the other nodes for the beam time.
+- [one-rule-for-a-fills-end.md](one-rule-for-a-fills-end.md): Why no clock ends a fill, and how an unattended site still takes the next one.
 - [giving-up-together.md](giving-up-together.md): Why the readouts give up on their feeders in three steps, and why only an operator ends the wait for the rest.
 - [unknown-is-not-unfed.md](unknown-is-not-unfed.md): When a fill may end without its feeders, and what they are asked for afterwards.
 - [what-marks-cannot-tell.md](what-marks-cannot-tell.md): What marks cannot tell.
@@ -394,6 +395,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [feeder-stays-at-a-refused-spare.md](bugs/feeder-stays-at-a-refused-spare.md): A feeder stayed at a spare that stood by.
 - [feeders-that-return-after-the-stop.md](bugs/feeders-that-return-after-the-stop.md): Feeders that came back over 30 s after a stop lost their events.
 - [formats-changed-after-their-release.md](bugs/formats-changed-after-their-release.md): Histograms, findings and standing by changed under a site version that users already had.
+- [a-sending-feeder-started-the-others-clock.md](bugs/a-sending-feeder-started-the-others-clock.md): A feeder that was still sending started the other feeders' 30 s.
+- [a-stop-left-a-readouts-second-feeder.md](bugs/a-stop-left-a-readouts-second-feeder.md): A stop waited only 30 s for a readout's second feeder.
+- [a-masked-feeder-ended-the-wait.md](bugs/a-masked-feeder-ended-the-wait.md): A masked readout's feeder ended the wait for all the others.
+- [a-new-disk-ended-the-wait.md](bugs/a-new-disk-ended-the-wait.md): A readout with a new disk ended the wait for the feeders.
+- [a-restart-shut-a-feeder-out.md](bugs/a-restart-shut-a-feeder-out.md): A restart just as the stop gave up shut a feeder out.
+- [a-start-made-dead-time-of-returning-events.md](bugs/a-start-made-dead-time-of-returning-events.md): A start made dead time of events that had just returned.
+- [a-ring-could-not-send-its-events-again.md](bugs/a-ring-could-not-send-its-events-again.md): Events that were held for feeders lost what rings had brought.
+- [a-pause-hid-a-backlog.md](bugs/a-pause-hid-a-backlog.md): A pause made a backlog pass for a full memory.
 - [four-races-of-returning-feeders.md](bugs/four-races-of-returning-feeders.md): Events that feeders sent again after a stop could stay dead or incomplete.
 - [fill-deletes-a-users-folder.md](bugs/fill-deletes-a-users-folder.md): `fill --dir` deleted a user's folder named `rollback`.
 - [flags-that-were-misread.md](bugs/flags-that-were-misread.md): `--run 000010` was run 8, and a repeated flag lost its first value.

@@ -1,5 +1,7 @@
 # Giving up together
 
+This design is in commit `711c96d2`. It was never released, and [one rule](one-rule-for-a-fills-end.md) has replaced it.
+
 ## The problem
 
 Five known losses were left around feeders that return after a power cut, and each earlier fix had made a new one. The fifth race had been seen once in 504 seeds, and its cause was a guess.

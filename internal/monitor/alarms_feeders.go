@@ -56,14 +56,33 @@ func feederAlarms(o *observation) {
 		alarm.Message = message + ". A feeder may still hold events from before the stop"
 		alarm.Action += " The stop waits for a feeder whose boards are not masked. If it is gone for good, `kestrel run stop --force` ends the run without the events that it holds."
 	}
-	if o.Run.AwaitsFeeders {
-		alarm.Action += " So does the next `kestrel run start`."
-	}
 	o.raise(alarm)
 }
 
-// feedersAwaitedAlarm tells of the events that are dead time for now, since feeders may yet bring them whole.
+// feedersAwaitedAlarm tells of a run whose stop has returned without its feeders.
 func feedersAwaitedAlarm(o *observation) {
+	if o.Run == nil || !o.Run.AwaitsFeeders || o.Run.Forced {
+		heldForFeedersAlarm(o)
+		return
+	}
+	var names []string
+	for n, p := range o.live(site.Readout) {
+		if n.Standing == model.Present && !o.allMasked(n) && p.feederSilentS() >= unmarkedAfterS {
+			names = append(names, n.Name)
+		}
+	}
+	message := fmt.Sprintf("The last blocks of run %d stay open until its feeders have reached the stop", o.Run.Number)
+	if len(names) > 0 {
+		message += ". Nothing comes from those of " + someOf(names)
+	}
+	o.raise(model.Alarm{
+		Name: "feeders_awaited", Severity: model.Warning, Message: message, Parties: model.Parties(model.PartyFeeder, names...),
+		Action: "Start the feeders, and they send what they hold. If they are gone for good, mask their boards, give `kestrel run stop --force` or start the next fill.",
+	})
+}
+
+// heldForFeedersAlarm tells of the events that an earlier program has made dead time for now, since feeders may yet bring them whole.
+func heldForFeedersAlarm(o *observation) {
 	held := o.Backlog.HeldForFeeders
 	if len(held) == 0 {
 		return

@@ -24,3 +24,16 @@ func TestTheWaitForFeedersNeverAdvisesToStopAnotherRun(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatAwaitsItsFeedersNamesTheCommandThatEndsTheWait(t *testing.T) {
+	r := newRig(t)
+	r.run().Stop, r.run().AwaitsFeeders = true, true
+	r.pass(12, nil)
+	var text string
+	for _, alarm := range r.last.Alarms {
+		if alarm.Name == "feeders_awaited" {
+			text = alarm.Message + alarm.Action
+		}
+	}
+	r.says(text, "run 1 stay open", "run stop --force")
+}

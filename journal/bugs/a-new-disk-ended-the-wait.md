@@ -1,6 +1,6 @@
 # A readout with a new disk ended the wait for the feeders
 
-**Found by** the tester of the disks, on real processes.
+**Found by** the tester of the disks, on real processes. The tester of the record later found the same with a spare.
 
 **How it showed.** A readout was restarted on an empty disk after the stop had given up. Half of the run's 3,000 events were incomplete, although all feeders returned.
 
