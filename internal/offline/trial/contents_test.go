@@ -54,7 +54,7 @@ func TestAMoveIsJudgedByWhatTheSummariesWouldHold(t *testing.T) {
 		trial := &menuTrial{move: &move{replayer: replayer}, before: from, after: to, shift: newShift(from, to)}
 		for id := range uint64(c.events) {
 			stored := parcel.Stored{ID: id, Data: menutest.Event{Pt: []float64{2, 3, 40}}.Bytes(1, id)}
-			if err := trial.judge(t.Context(), judge.Case{Stored: stored, Fill: 1, Menu: from, Boards: menutest.Boards}); err != nil {
+			if err := trial.judge(t.Context(), judge.Case{Stored: stored, Fill: 1, Menu: from, Boards: menutest.Boards}, new(runPayloads)); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -43,9 +43,6 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run model.
 	if err != nil {
 		return nil, nil, err
 	}
-	if m.payloads, err = reader.LastPayloads(ctx, run.Number); err != nil {
-		return nil, nil, err
-	}
 	if m.replayer, err = judge.NewReplayer(engine.NewHost(reader.Releases), runtime.GOMAXPROCS(0)); err != nil {
 		return nil, nil, err
 	}
@@ -73,7 +70,6 @@ type move struct {
 	to       *menu.Menu
 	reader   *archive.Reader
 	run      model.RunInfo
-	payloads conditions.Set // for the events to which stage two has not given any
 	replayer *judge.Replayer
 	menus    menu.Cache
 	movable  sync.Map // by version: whether the move could take that menu's events
@@ -177,14 +173,18 @@ func (t *menuTrial) try(ctx context.Context, run ids.Run, stream string, s *samp
 	if s.left == 0 || t.shift.Discards {
 		return nil
 	}
+	payloads, err := readPayloads(ctx, t.reader, run)
+	if err != nil {
+		return err
+	}
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(2 * runtime.GOMAXPROCS(0))
 	s.take = func(c judge.Case, _ parcel.Verdict, _ string) error {
 		c.Data = slices.Clone(c.Data)
-		judging.Go(func() error { return t.judge(ctx, c) })
+		judging.Go(func() error { return t.judge(ctx, c, payloads) })
 		return nil
 	}
-	err := s.readRun(ctx, t.reader, run, stream)
+	err = s.readRun(ctx, t.reader, run, stream)
 	err = cmp.Or(judging.Wait(), err)
 	t.shift.Discards = t.shift.discards()
 	return err
@@ -193,10 +193,10 @@ func (t *menuTrial) try(ctx context.Context, run ids.Run, stream string, s *samp
 // errFailing ends a move's trial early, since each event that hangs a process costs seconds.
 var errFailing = errors.New("the new menu's algorithms keep failing")
 
-func (t *menuTrial) judge(ctx context.Context, recorded judge.Case) error {
+func (t *menuTrial) judge(ctx context.Context, recorded judge.Case, payloads *runPayloads) error {
 	under := func(m *menu.Menu) judge.Case {
 		c := recorded
-		c.Menu = m.WithPayloads(recorded.Menu.Payloads.Completed(m.Conditions, t.payloads, 2))
+		c.Menu = m.WithPayloads(payloads.complete(recorded.Menu.Payloads, m.Conditions, recorded.Block))
 		return c
 	}
 	judged, err := t.replayer.JudgeAll(ctx, []judge.Case{under(t.before), under(t.after)})

@@ -81,18 +81,20 @@ func weightOf(was *menu.Menu, v parcel.Verdict, level int, stream string) float6
 	return weight * max(was.WholeOneIn(feeding(was, stream, v.Fired)), 1)
 }
 
-// read takes the chosen events of one sheet.
-func (s *sample) read(ctx context.Context, was *menu.Menu, stream string, sheet *parcel.Sheet, boards int, chosen ids.Set, events parcel.Events) error {
+// read takes the chosen events of one sheet. of has their recorded menu, their block and the number of boards.
+func (s *sample) read(ctx context.Context, of judge.Case, stream string, sheet *parcel.Sheet, chosen ids.Set, events parcel.Events) error {
 	return events(func(stored parcel.Stored) error {
 		if !chosen.Has(stored.ID) {
 			return ctx.Err()
 		}
-		e, _ := event.Parse(stored.Data, uint32(sheet.Fill), stored.ID, boards)
+		e, _ := event.Parse(stored.Data, uint32(sheet.Fill), stored.ID, of.Boards)
 		if missing := sheet.Mask(e.Offsets); len(missing) > 0 {
 			return fmt.Errorf("saved event %d lacks boards %v", e.ID, missing)
 		}
 		v, _ := sheet.Find(stored.ID)
-		return cmp.Or(s.take(judge.Case{Stored: stored, Fill: sheet.Fill, Menu: was, Setting: sheet.Setting, Boards: boards}, v, stream), ctx.Err())
+		c := of
+		c.Stored, c.Fill, c.Setting = stored, sheet.Fill, sheet.Setting
+		return cmp.Or(s.take(c, v, stream), ctx.Err())
 	})
 }
 
@@ -115,7 +117,8 @@ func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run ids.Ru
 			for _, share := range c.Shares {
 				chosen := s.choose(share.Menu, stream, &share.Sheet, share.Sheet.IDs())
 				reading.Go(func() error {
-					return s.read(ctx, share.Menu, stream, &share.Sheet, detector.Boards, chosen, following(ctx, reader, c, choice, chosen))
+					of := judge.Case{Menu: share.Menu, Block: c.Block.Block, Boards: detector.Boards}
+					return s.read(ctx, of, stream, &share.Sheet, chosen, following(ctx, reader, c, choice, chosen))
 				})
 			}
 			if s.left == 0 {
@@ -184,7 +187,7 @@ func (s *sample) readFile(ctx context.Context, reading *errgroup.Group, menus *m
 	}
 	chosen := s.choose(was, reader.Header.Stream, &reader.Sheet, reader.Sheet.Held())
 	reading.Go(func() error {
-		if err := errors.Join(s.read(ctx, was, reader.Header.Stream, &reader.Sheet, reader.Header.Boards, chosen, reader.Events), file.Close()); err != nil {
+		if err := errors.Join(s.read(ctx, judge.Case{Menu: was, Boards: reader.Header.Boards}, reader.Header.Stream, &reader.Sheet, chosen, reader.Events), file.Close()); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		return nil
