@@ -107,6 +107,7 @@ func (v version2) takeJoined(bodyBytes int) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	v.feeder.Joined(le.Uint64(rest), m.BeamNs)
+	v.noteHeld(le.Uint64(rest))
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/rawio"
@@ -84,5 +85,33 @@ func (f *session) news() (out []byte, err error) {
 		st := f.newStream(r)
 		f.streams, out = append(f.streams, st), append(out, f.protocol.welcome(st)...)
 	}
-	return append(out, f.notice()...), err
+	return append(f.appendFinished(out), f.notice()...), err
+}
+
+// mostUnwelcomed is more runs than any feeder holds.
+const mostUnwelcomed = 16
+
+// noteHeld takes the feeder's word that it holds a run. The session's lock must be held.
+func (f *session) noteHeld(run uint64) {
+	if fill := ids.Fill(run); uint64(fill) == run && !f.welcomed(fill) {
+		f.unwelcomed = append(f.unwelcomed[max(len(f.unwelcomed)+1-mostUnwelcomed, 0):], fill)
+	}
+}
+
+func (f *session) welcomed(fill ids.Fill) bool {
+	return slices.ContainsFunc(f.streams, func(st *stream) bool { return st.Fill.Order.Number == fill })
+}
+
+// appendFinished adds the last status of each run that the site finished while the feeder was away. No welcome names such a
+// run, so the feeder would wait for its events' results for ever.
+func (f *session) appendFinished(out []byte) []byte {
+	f.unwelcomed = slices.DeleteFunc(f.unwelcomed, f.welcomed)
+	f.unwelcomed = slices.DeleteFunc(f.unwelcomed, func(fill ids.Fill) bool {
+		finished := f.Finished != nil && f.Finished(fill)
+		if finished {
+			out = append(out, board.Encode(board.KindStatus, board.Status{Ended: board.Over}, uint64(fill))...)
+		}
+		return finished
+	})
+	return out
 }

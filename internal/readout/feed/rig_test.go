@@ -48,6 +48,7 @@ type fed struct {
 	kill      func()
 	stopOf    func(ids.Fill, int64) (uint64, bool) // of the next restart
 	markEvery time.Duration                        // likewise
+	finished  func(ids.Fill) bool
 }
 
 func startFed(t testing.TB) *fed {
@@ -67,7 +68,7 @@ func (f *fed) open(fill model.Fill) *buffer.Buffer {
 func (f *fed) restart() {
 	f.kill()
 	f.metrics = telemetry.NewSet()
-	f.Buffer, f.server = f.open(f.fill), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics, StopOf: f.stopOf, MarkEvery: f.markEvery})
+	f.Buffer, f.server = f.open(f.fill), NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 16 << 20, Metrics: f.metrics, StopOf: f.stopOf, MarkEvery: f.markEvery, Finished: f.finished})
 	f.stopAt(0)
 	remote, err := link.Listen("127.0.0.1:0", boardKey)
 	must(f, err)

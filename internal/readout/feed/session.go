@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 	"valmont.example/kestrel/internal/util/rawio"
 )
@@ -43,6 +44,8 @@ type session struct {
 	mu      waitingLock
 	feeder  *merge.Feeder // nil until the hello has been accepted
 	streams []*stream     // of the runs that the feeder has been welcomed to
+	// unwelcomed lists the newest runs that the feeder has said it holds, and that it has not been welcomed to.
+	unwelcomed []ids.Fill
 	// stopSilence stops the timer that fires if no further mark comes. It is nil before a ring's first mark.
 	stopSilence func()
 }

@@ -20,6 +20,11 @@ func (s *State) Leftovers() (fills []ids.Fill) {
 	return fills
 }
 
+// Finished reports whether the readout will never ask its feeders for a fill again.
+func (s *State) Finished(number ids.Fill) bool {
+	return s.Orders.Epoch().Over(number) && s.fill(number) == nil
+}
+
 // settleLeftovers drops each leftover fill whose IDs all have results. For the others, it tells the feeders to stop at
 // the next boundary.
 func (f *Follower) settleLeftovers() {

@@ -127,3 +127,12 @@ func TestWithNoSpillWhatAFeederHasBroughtHoldsUpTheNextFillsStart(t *testing.T) 
 		t.Errorf("once a fill has started all the same, it gets no room: %v are given up", b.givenUp)
 	}
 }
+
+func TestAFillIsFinishedOnlyOnceItHasEndedAndIsNoLongerHeld(t *testing.T) {
+	s := State{Orders: model.Orders{Fill: &model.Fill{Number: 3}, Open: []model.OpenFill{{Fill: model.Fill{Number: 3}}}}, Fills: []Fill{{Fill: model.Fill{Number: 2}}}}
+	for fill, want := range []bool{false, true, false, false, false} {
+		if s.Finished(ids.Fill(fill)) != want {
+			t.Errorf("fill %d is finished: %t", fill, !want)
+		}
+	}
+}

@@ -1,0 +1,19 @@
+# A feeder waited for a run that the site had finished
+
+**Found by** the tester of storage and feeders.
+
+**How it showed.** A Go driver returned `ErrLastRun`, and its link was down for a few seconds, in which the site finished the run. Every event had its decision, but `Serve` never returned. In C, `kestrel_finish` returned false after 10 s.
+
+**Cause.** A readout tells a feeder of a run only while it holds that run. Once it had dropped the run, a new connection heard nothing, and silence is also what a restarted readout gives while it checks its orders.
+
+**Options.**
+
+| Option | Verdict |
+|---|---|
+| The feeder gives up after some seconds of silence | Not built. A clock would drop events that the readout may still need |
+| The readout tells every new connection of the last finished run | Not built. A feeder that follows the manual waits for a welcome first, and need not expect a status |
+| **The feeder names the runs that it holds, and the readout answers for those that are finished** | Kept. It needs no new message, since `joined` is harmless to repeat, and an earlier readout ignores it for a run that it lacks |
+
+**Tests.** `TestServeReturnsIfItsLastRunWasFinishedWhileTheReadoutWasAway`, `TestAFeederIsToldOfARunThatWasFinishedWhileItWasAway` and `TestAFillIsFinishedOnlyOnceItHasEndedAndIsNoLongerHeld`.
+
+**Cost.** One message of 32 bytes for each held run, when a feeder connects again.
