@@ -237,6 +237,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-drivers-outage-looks-sound.md](bugs/a-drivers-outage-looks-sound.md): The blocks of a driver's outage were empty and good.
 - [a-false-all-clear.md](bugs/a-false-all-clear.md): `under_replicated` ended while copies were still missing.
 - [a-far-too-short-farm-never-parks.md](bugs/a-far-too-short-farm-never-parks.md): A farm that was far too short never parked.
+- [a-feeder-waited-for-a-finished-run.md](bugs/a-feeder-waited-for-a-finished-run.md): A feeder waited for a run that the site had finished.
 - [a-feeder-waits-at-a-standby.md](bugs/a-feeder-waits-at-a-standby.md): A feeder that reached a standby spare between runs stayed there.
 - [a-fill-began-behind-its-mirrors.md](bugs/a-fill-began-behind-its-mirrors.md): A fill began before the nodes could hear of it.
 - [a-fill-stops-a-live-run.md](bugs/a-fill-stops-a-live-run.md): A fill on one machine of a live site stopped its run.
@@ -247,9 +248,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-long-block-hid-lost-samples.md](bugs/a-long-block-hid-lost-samples.md): A long block hid lost samples.
 - [a-mostly-dead-detector-was-good.md](bugs/a-mostly-dead-detector-was-good.md): A mostly dead detector was good.
 - [a-move-emptied-summaries.md](bugs/a-move-emptied-summaries.md): A move emptied summaries without `--force`.
+- [a-move-was-tried-with-the-wrong-payload.md](bugs/a-move-was-tried-with-the-wrong-payload.md): A move was tried with the wrong payload.
 - [a-new-store-counted-as-a-lost-disk.md](bugs/a-new-store-counted-as-a-lost-disk.md): A new store counted as a lost disk.
 - [a-race-in-etcd.md](bugs/a-race-in-etcd.md): A harmless data race inside etcd failed a test.
 - [a-removed-rule-still-deleted-freed-events.md](bugs/a-removed-rule-still-deleted-freed-events.md): A lifecycle rule that had been removed still deleted freed events.
+- [a-repeated-put-took-a-name-back.md](bugs/a-repeated-put-took-a-name-back.md): A repeated `release put` took a name back.
 - [a-replaced-dispatchers-level-stayed.md](bugs/a-replaced-dispatchers-level-stayed.md): A replaced dispatcher's prescale level stayed for ever.
 - [a-restart-spoiled-the-old-spill.md](bugs/a-restart-spoiled-the-old-spill.md): A readout's short absence made events incomplete that all readouts had spilled.
 - [a-revised-block-was-good-unchecked.md](bugs/a-revised-block-was-good-unchecked.md): A revised block was good without a check.
