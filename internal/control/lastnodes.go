@@ -1,6 +1,6 @@
 package control
 
-// A node that is retired or recorded as absent gets no more work, so during a fill the last ones that work are refused.
+// A node that is retired or recorded as absent gets no more work, so during a fill one that the beam needs is refused.
 
 import (
 	"slices"
@@ -17,19 +17,20 @@ import (
 // changeStanding makes its check and its change in one step, so two operators cannot each take one of two nodes.
 func (l *leader) changeStanding(c caller, request userapi.SetStanding) (rpc.None, error) {
 	var roll rollCall
+	var status model.Status
 	if request.Standing != model.Present {
-		roll = l.callRoll(c.ctx)
+		roll, status = l.callRoll(c.ctx), l.look()
 	}
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (rpc.None, error) {
 		q := newStopQuestion(roll, lg.Members(), request.Node)
-		if takesFromBeam(lg, request) {
-			q.checkLastNodes(lg.UsedUnheard)
+		if q.status = status; takesFromBeam(lg, request) {
+			q.checkLastNodes(lg.UsedUnheard, lg.BufferWithout([]string{request.Node}))
 		}
 		if len(q.obstacles) == 0 {
 			return rpc.None{}, lg.SetStanding(c.who, request, now)
 		}
 		refusal, leaving := rpc.ErrConflict, q.members[slices.IndexFunc(q.members, q.isChosen)]
-		if slices.ContainsFunc(q.count(leaving.Node.Role).doubtful, q.maySoonWork) {
+		if q.overloaded || slices.ContainsFunc(q.count(leaving.Node.Role).doubtful, q.maySoonWork) {
 			refusal = rpc.ErrNotReady // which the caller tries again, since seconds will tell
 		}
 		return rpc.None{}, refusal.With("without %s, %s", request.Node, q.obstacles[0].Reason)
@@ -52,14 +53,15 @@ func takesFromBeam(lg *ledger.Ledger, request userapi.SetStanding) bool {
 	return leaves && (m.Node.Role == site.Farm || m.Node.Role == site.Store && (request.Standing != model.Absent || !request.LoseData))
 }
 
-// checkLastNodes is the part of ok-to-stop that asks whether the beam could be taken at all. A store that cannot work is no loss.
-func (q *stopQuestion) checkLastNodes(inUse func(name string) bool) {
+// checkLastNodes is the part of ok-to-stop that asks whether the nodes that are left could take the beam. A store that
+// cannot work is no loss.
+func (q *stopQuestion) checkLastNodes(inUse func(name string) bool, bufferThen model.Buffer) {
 	if farm := q.count(site.Farm); farm.chosen > 0 && !q.anotherStandsBy(farm) {
-		q.checkSomeFarm(farm)
+		q.checkFarm()
 	}
 	for _, m := range q.members {
 		if m.Node.Role == site.Store && q.isChosen(m) && q.Works(m.Node.Name()).Excusing(health.Pausing) == 0 {
-			q.checkTwoRacks(q.count(site.Store))
+			q.checkStores(bufferThen)
 		}
 	}
 	q.checkUnheard(inUse)

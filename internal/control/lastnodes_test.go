@@ -78,7 +78,7 @@ func TestTheLastNodesThatWorkAreNotRetired(t *testing.T) {
 		obstacles := func(node string) []ledger.Obstacle {
 			q := newStopQuestion(rollOf(members), slices.Clone(members), node)
 			c.fault(q)
-			q.checkLastNodes(func(string) bool { return false })
+			q.checkLastNodes(func(string) bool { return false }, model.Buffer{})
 			return q.obstacles
 		}
 		if got := fmt.Sprint(obstacles(c.refused)); !strings.Contains(got, c.want) {
@@ -86,6 +86,24 @@ func TestTheLastNodesThatWorkAreNotRetired(t *testing.T) {
 		}
 		if got := obstacles(c.free); len(got) > 0 {
 			t.Errorf("%s: retiring %s meets %v", name, c.free, got)
+		}
+	}
+}
+
+func TestANodeWhoseRoomOrPowerTheBeamNeedsIsNotRetired(t *testing.T) {
+	for _, c := range []struct {
+		node           string
+		load, fillThen float64
+		want           string
+	}{
+		{"store-0", 0.5, 0.5, ""}, {"farm-0", 0.5, 0.73, ""},
+		{"store-0", 0.5, 0.73, "73% full"}, {"store-0", 0.95, 0.1, "of the stores that are left"}, {"farm-0", 0.95, 0.1, "of the farm nodes that are left"},
+	} {
+		q := newStopQuestion(rollOf(smallSite()), smallSite(), c.node)
+		q.status.Loads = []model.Load{{Resource: model.FarmResource, Load: c.load}, {Resource: model.StoresResource, Load: c.load}}
+		q.checkLastNodes(func(string) bool { return false }, model.Buffer{Fill: c.fillThen})
+		if got := fmt.Sprint(q.obstacles); !strings.Contains(got, c.want) || c.want == "" && len(q.obstacles) > 0 {
+			t.Errorf("%+v: the obstacles are %s", c, got)
 		}
 	}
 }

@@ -27,6 +27,8 @@ type stopQuestion struct {
 	members   []ledger.Member
 	chosen    map[string]bool
 	obstacles []ledger.Obstacle
+	// overloaded means that an obstacle rests on an estimate of the load.
+	overloaded bool
 }
 
 func newStopQuestion(roll rollCall, members []ledger.Member, chosen ...string) *stopQuestion {
@@ -56,7 +58,7 @@ func mayStop(roll rollCall, status model.Status, lg *ledger.Ledger, nodes userap
 	q.obstacles = lg.StopObstacles(v.Nodes, q.Asked, now)
 	q.checkControl()
 	if orders := lg.Orders(); len(orders.Open) > 0 || lg.ReadoutsHoldEvents() {
-		q.checkReadouts(orders)
+		q.checkReadouts(orders, lg.HoldsUnmaskedEvents)
 		q.checkFarm()
 		q.checkUnheard(lg.UsedUnheard)
 		q.checkStores(lg.BufferWithout(v.Nodes))
@@ -149,10 +151,20 @@ func (q *stopQuestion) reachedBy(from ledger.Member, members []ledger.Member) []
 	return slices.DeleteFunc(slices.Clone(members), func(m ledger.Member) bool { return p.Misses(m.Node) })
 }
 
-func (q *stopQuestion) checkReadouts(orders *model.Orders) {
-	needed := namesWhere(q.members, func(m ledger.Member) bool {
-		return m.Node.Role == site.Readout && q.chosen[m.Node.Name()] && m.Standing == model.Present && !model.AllMasked(m.Node, orders.Masked)
-	})
+func (q *stopQuestion) checkReadouts(orders *model.Orders, holdsUnmaskedEvents func(site.Node) bool) {
+	var needed, holding []string
+	for _, m := range q.members {
+		switch {
+		case m.Node.Role != site.Readout || !q.isChosen(m) || m.Standing != model.Present:
+		case !model.AllMasked(m.Node, orders.Masked):
+			needed = append(needed, m.Node.Name())
+		case q.answered(m) && holdsUnmaskedEvents(m.Node):
+			holding = append(holding, m.Node.Name())
+		}
+	}
+	if len(holding) > 0 {
+		q.object(true, "events from before the mask still wait on %s, and would lose those boards; wait until the farm has taken them", view.SomeOf(holding))
+	}
 	if len(needed) > 0 {
 		q.object(len(orders.Open) == 0, "the boards of %s are in use, and no other node can take their events; end the fill, or go on without them with `kestrel board mask`", view.SomeOf(needed))
 	}
@@ -235,6 +247,7 @@ func (q *stopQuestion) checkTwoRacks(h headcount) bool {
 func (q *stopQuestion) checkLoad(resource model.Resource, nodes string, h headcount, shareLeft float64) {
 	load := loadOf(q.status, resource) / shareLeft
 	if load > 1 && len(h.left) < len(h.working) {
+		q.overloaded = true
 		q.object(true, "the beam would need %.0f%% of the %s that are left, which are %d of %d", 100*load, nodes, len(h.left), len(h.working))
 	}
 }

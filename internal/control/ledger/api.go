@@ -361,6 +361,10 @@ func (l *Ledger) Forget(who string, names []string, now time.Time) error {
 
 func (l *Ledger) NoteDemand(demand model.Demand) { l.upkeep.NoteDemand(demand) }
 
+func (l *Ledger) HoldsUnmaskedEvents(readout site.Node) bool {
+	return l.upkeep.HoldsUnmaskedEvents(readout)
+}
+
 func (l *Ledger) ReadoutsHoldEvents() bool { return l.upkeep.ReadoutsHoldEvents() }
 
 func (l *Ledger) Resume(who string, names []string, now time.Time) error {

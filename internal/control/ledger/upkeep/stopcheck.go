@@ -16,8 +16,10 @@ import (
 	"github.com/dustin/go-humanize/english"
 	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/control/ledger/tracker"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/site"
 )
 
 // Obstacle is a reason not to stop some nodes.
@@ -189,6 +191,24 @@ func someStores(stores []*tracker.Store) string {
 func (up *Upkeep) BufferWithout(names []string) model.Buffer {
 	return up.members.BufferOf(func(st *tracker.Store) bool {
 		return st.TakesWrites() && !st.Drain.InForce() && !slices.Contains(names, st.Node.Name())
+	})
+}
+
+// HoldsUnmaskedEvents reports whether a readout may have the only fragments of events that come before the mask of all its
+// boards. Those events would be decided without its boards if it stopped.
+func (up *Upkeep) HoldsUnmaskedEvents(readout site.Node) bool {
+	return slices.ContainsFunc(up.fills.List, func(f *timeline.Fill) bool {
+		seen := ids.Of(f.Span(), f.Claimed.Span()).Span()
+		if !f.Ended {
+			seen.End = max(seen.End, f.Front.NextID)
+		}
+		for _, change := range slices.Backward(f.Schedule.Masks) {
+			if !model.AllMasked(readout, change.Boards) {
+				break
+			}
+			seen.End = min(seen.End, change.Begins())
+		}
+		return seen.First < seen.End && !f.Claimed.Covers(seen)
 	})
 }
 
