@@ -33,6 +33,7 @@ type turns struct {
 	mu      sync.Mutex
 	free    int     // how many more may send at once
 	waiting []*turn // the earliest deadline is last
+	yield   func()  // lets the other goroutines that can run go first
 }
 
 // turn is one sender's place in the queue.
@@ -42,7 +43,7 @@ type turn struct {
 }
 
 // newTurns allows as many senders at once as can run.
-func newTurns() *turns { return &turns{free: runtime.GOMAXPROCS(0)} }
+func newTurns() *turns { return &turns{free: runtime.GOMAXPROCS(0), yield: runtime.Gosched} }
 
 // take waits for the sender's turn, which the caller must then end.
 func (q *turns) take(t *turn, d deadline) {
@@ -53,7 +54,7 @@ func (q *turns) take(t *turn, d deadline) {
 	at, _ := slices.BinarySearchFunc(q.waiting, d, func(other *turn, d deadline) int { return d.compare(other.deadline) })
 	q.waiting = slices.Insert(q.waiting, at, t)
 	q.mu.Unlock()
-	runtime.Gosched() // the other senders whose grants have arrived join the queue first
+	q.yield() // the other senders whose grants have arrived join the queue first
 	q.admit(0)
 	<-t.begun
 }

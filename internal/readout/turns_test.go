@@ -25,7 +25,7 @@ func TestTurnsGoByDeadlineAndSpilledEventsComeLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		want := []deadline{{fill: 1, first: 900}, {fill: 2, first: 5}, {fill: 2, first: 6}, {true, 1, 7}, {true, 2, 0}}
 		var got []deadline
-		q := &turns{free: 1}
+		q := &turns{free: 1, yield: runtime.Gosched}
 		q.take(new(turn), deadline{})
 		for _, i := range []int{3, 2, 4, 0, 1} {
 			go func() {
@@ -74,7 +74,9 @@ func TestAReadoutThatIsBehindAnswersTheGrantsThatHaveArrivedOldestFirst(t *testi
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		const builders, rounds = 8, 100
-		h, q, inOrder := heldEvents(t, builders), newTurns(), 0
+		h, q, random := heldEvents(t, builders), newTurns(), rand.New(rand.NewPCG(1, 0))
+		// Go's scheduler now and then comes back to a goroutine before all the others have run. A bubble's clock never does.
+		q.yield = func() { time.Sleep(time.Nanosecond) }
 		var state atomic.Pointer[follower.State]
 		fill := model.Fill{Number: 1}
 		state.Store(&follower.State{Fills: []follower.Fill{{Fill: fill}}, Orders: model.Orders{Open: []model.OpenFill{{Fill: fill}}}})
@@ -94,16 +96,29 @@ func TestAReadoutThatIsBehindAnswersTheGrantsThatHaveArrivedOldestFirst(t *testi
 		for range rounds {
 			var order []int
 			var all sync.WaitGroup
-			for _, id := range rand.Perm(builders) {
+			for _, id := range random.Perm(builders) {
 				all.Go(func() { answer(uint64(id), func() { order = append(order, id) }) })
 			}
-			if all.Wait(); slices.IsSorted(order) {
-				inOrder++
+			if all.Wait(); len(order) != builders || !slices.IsSorted(order) {
+				t.Fatalf("the grants were answered in the order %v", order)
 			}
 		}
-		// Go's scheduler now and then lets a sender go on before all the others have joined the queue.
-		if inOrder < rounds/3 || time.Since(began) > 0 {
-			t.Errorf("%d rounds of %d were answered in order, in %v", inOrder, rounds, time.Since(began))
+		if took := time.Since(began); took > rounds*time.Nanosecond {
+			t.Errorf("the answers waited for %v", took)
 		}
 	})
+}
+
+func TestASenderLetsOtherGoroutinesRunBeforeItTakesItsTurn(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	q := newTurns()
+	var ran atomic.Bool
+	go ran.Store(true)
+	for range 10 { // the scheduler comes straight back at most once in 61 times
+		q.take(new(turn), deadline{})
+		q.end()
+	}
+	if !ran.Load() {
+		t.Error("a goroutine that was ready has not run")
+	}
 }
