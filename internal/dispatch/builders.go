@@ -24,6 +24,11 @@ const (
 	mostRest      = 5 * time.Second
 	// unsureRest is the most while the site is short. Half of it is the most while it is open whether the builder is to be named.
 	unsureRest = time.Second
+	// After an attempt of glaringFactor times the expected, a builder's trials are hurried for hurryFor. That names it soon. It also
+	// covers the time for which the monitor then waits, so a builder that recovers meanwhile raises no alarm.
+	glaringFactor, hurryFor = 2 * slowFactor, 2500 * time.Millisecond
+	// Trials use the readouts and the stores, so they are hurried only while those are less busy than roomyBelow.
+	roomyBelow = 0.5
 )
 
 // Builder is the dispatcher's record of one connection to a builder.
@@ -56,6 +61,8 @@ type Builder struct {
 	slow    int  // its recent slow attempts, less the others
 	listed  bool // in farm.doubted
 	place   int  // in the ranking
+
+	hurriedUntil time.Duration // see hurryFor
 }
 
 func (b *Builder) free() int {
@@ -116,8 +123,9 @@ type farm struct {
 	lightest  int           // the least weight of those that are present
 	heard     time.Duration // the last report from any of them
 	pingAfter time.Duration // as timing.PingAfter
-	// took and expected are the means of the sound builders' own times, and of the usual times for that work.
-	took, expected time.Duration
+	// took and events are the means of the sound builders' own times and of their slices' sizes.
+	took   time.Duration
+	events float64
 }
 
 // suspension keeps a builder from work for a while. One that fails at once
@@ -162,7 +170,9 @@ func (d *Dispatcher) Leave(b *Builder) {
 func (d *Dispatcher) weigh(now time.Duration, a *attempt, own, usual time.Duration, finished bool) {
 	b := a.builder
 	counted := b.slow
-	d.countSlow(b, own, usual, finished)
+	if glaring := d.countSlow(a, own, usual, finished); glaring && counted < slowAttempts {
+		b.hurriedUntil = now + hurryFor
+	}
 	usual = max(usual, d.timing.Patience/4)
 	pace := max(float64(own)/float64(usual), math.SmallestNonzeroFloat32)
 	if a.silenced || !finished && (!a.takenBack || pace <= max(b.pace, 1.5)) {
@@ -171,32 +181,44 @@ func (d *Dispatcher) weigh(now time.Duration, a *attempt, own, usual time.Durati
 	if b.pace = (cmp.Or(b.pace, pace) + pace) / 2; a.from == fromTrial {
 		b.pace = pace
 	}
-	rest := min(time.Duration(restPerExcess*(b.pace-1)*float64(usual)), mostRest)
-	if b.slow != counted && b.slow > 0 && b.slow < slowAttempts {
-		rest = min(rest, unsureRest/2)
-	} else if d.planner.Short() {
-		rest = min(rest, unsureRest)
-	}
+	rest := min(time.Duration(restPerExcess*(b.pace-1)*float64(usual)), d.longestRest(now, b, b.slow != counted))
 	d.builders.setWeight(b, max(1, int(b.pace+0.5)), now+rest)
 }
 
-// countSlow counts an attempt for or against naming its builder. The usual time follows a mean of ratios, which one stall of a tiny
-// slice multiplies, so past twice what the builders have lately taken it is scaled to that.
-// Only an attempt of about that time speaks for a builder.
-func (d *Dispatcher) countSlow(b *Builder, own, usual time.Duration, finished bool) {
-	f, expected := &d.builders, usual
-	if f.expected > 2*f.took {
-		expected = time.Duration(float64(usual) * float64(f.took) / float64(f.expected))
+// longestRest bounds the wait for a builder's next trial. A slow builder gets nothing but trials, so only they can name it.
+func (d *Dispatcher) longestRest(now time.Duration, b *Builder, recounted bool) time.Duration {
+	hurry := b.slow > 0 && now < b.hurriedUntil && d.planner.SharedBusy() < roomyBelow
+	switch undecided := b.slow > 0 && b.slow < slowAttempts; {
+	case hurry && undecided:
+		return d.timing.Patience / 2
+	case hurry, undecided && recounted:
+		return unsureRest / 2
+	case d.planner.Short():
+		return unsureRest
 	}
-	switch {
-	case own >= max(slowFactor*expected, d.timing.Patience/2) && usual > 0:
-		b.slow = min(b.slow+1, 2*slowAttempts)
+	return mostRest
+}
+
+// countSlow counts an attempt for or against naming its builder. It is compared with what the sound builders have lately
+// taken, in proportion if its slice is larger than theirs. The planner's usual time serves only to begin with: it follows a mean of
+// ratios, which one stall of a tiny slice multiplies, and so a limping builder would raise its own mark.
+// Only an attempt of about the expected time speaks for a builder.
+func (d *Dispatcher) countSlow(a *attempt, own, usual time.Duration, finished bool) (glaring bool) {
+	b, f, events := a.builder, &d.builders, max(float64(a.slice.Len()), 1)
+	if f.took == 0 {
+		f.took, f.events = usual, events
+	}
+	switch expected := time.Duration(float64(f.took) * max(events/f.events, 1)); {
+	case expected == 0: // there is nothing to compare it with yet
+	case own >= max(slowFactor*expected, d.timing.Patience/2):
+		b.slow, glaring = min(b.slow+1, 2*slowAttempts), own >= glaringFactor*expected
 	case finished && own < max(slowFactor/2*expected, d.timing.Patience/2):
 		b.slow = max(b.slow-1, 0)
 	}
 	if finished && b.weight == 1 {
-		f.took, f.expected = f.took+(own-f.took)/16, f.expected+(usual-f.expected)/16
+		f.took, f.events = f.took+(own-f.took)/16, f.events+(events-f.events)/16
 	}
+	return glaring
 }
 
 // survey returns how many builders are there for the beam, counting those that wait for their stores.

@@ -198,3 +198,61 @@ func TestASparedBuilderGetsSlicesOnlyWhenNoOtherIsAsFree(t *testing.T) {
 		t.Error("the host got no slice when all other builders hung")
 	}
 }
+
+// limpingBench has a builder that has just begun to take a hundred times as long as the others.
+func limpingBench() (*bench, *Builder) {
+	b := newBench(3)
+	for _, builder := range b.all {
+		b.takes[builder] = 2 * ms
+	}
+	b.run(time.Second)
+	b.takes[b.all[0]] = 200 * ms
+	return b, b.all[0]
+}
+
+func TestABuilderThatLimpsBadlyIsNamedWithinASecond(t *testing.T) {
+	b, _ := limpingBench()
+	if b.run(time.Second); len(b.Slow()) != 1 {
+		t.Errorf("%d builders are named", len(b.Slow()))
+	}
+}
+
+// The monitor raises its alarm once a builder has been named for 2 s.
+func TestABuilderThatLimpsOnlyBrieflyIsClearedBeforeAnyAlarm(t *testing.T) {
+	b, limping := limpingBench()
+	for len(b.Slow()) == 0 && b.now < time.Minute {
+		b.run(ms)
+	}
+	b.run(500 * ms)
+	b.takes[limping] = 2 * ms
+	if b.run(time.Second); len(b.Slow()) > 0 {
+		t.Error("it is still named, a second after it recovered")
+	}
+}
+
+// These are the times of a real node at a hundredth of its speed, on a crowded machine.
+func TestALimpingBuilderDoesNotHideBehindTheUsualTimesThatItRaised(t *testing.T) {
+	b := unevenBench()
+	for range 50 {
+		b.weigh(0, &attempt{builder: b.all[1]}, 40*ms, 40*ms, true)
+	}
+	for _, took := range [][2]time.Duration{{319 * ms, 166 * ms}, {472 * ms, 144 * ms}, {293 * ms, 242 * ms}} {
+		b.weigh(0, &attempt{builder: b.all[0]}, took[0], took[1], true)
+	}
+	if len(b.Slow()) != 1 {
+		t.Errorf("%d builders are named", len(b.Slow()))
+	}
+}
+
+func TestABuilderThatGetsTheLargeSlicesIsNotNamed(t *testing.T) {
+	b := unevenBench()
+	for range 2 * slowAttempts {
+		for range 50 {
+			b.weigh(0, &attempt{builder: b.all[1], slice: ids.Range{End: 10}}, 10*ms, 10*ms, true)
+		}
+		b.weigh(0, &attempt{builder: b.all[0], slice: ids.Range{End: 1000}}, time.Second, time.Second, true)
+	}
+	if len(b.Slow()) > 0 {
+		t.Errorf("%d builders are named", len(b.Slow()))
+	}
+}

@@ -105,7 +105,7 @@ type causes struct {
 	oversize                     peak // the events a second that are too large
 	oversizeFrom                 suspects
 	farm                         farmStrain
-	slow                         map[string]stretch // by farm node
+	slow                         map[string]slowness // by farm node
 }
 
 // suspects is when each party was last found at fault.
@@ -181,12 +181,21 @@ func (o *observation) buildingLags() bool {
 // stretch is a period during which a condition held, with only short breaks.
 type stretch struct{ from, to time.Time }
 
+// slowness is the signs that a farm node is slow.
+type slowness struct {
+	stretch
+	compared bool // a dispatcher has found its slices slower than the others'
+}
+
 // slowFarm names the farm nodes that the dispatcher has found slow for long enough to prove it. A node that limps is quick
 // now and then, so a short break does not clear it.
+//
+// A dispatcher that limps can time no builder, and says only that it is slow itself. That names nobody, since it may just
+// be busy. But it counts towards the proof once a successor finds the same node slow.
 func (c *causes) slowFarm(o *observation) (names []string) {
-	maps.DeleteFunc(c.slow, func(_ string, s stretch) bool { return o.Time.Sub(s.to) > longBreak })
+	maps.DeleteFunc(c.slow, func(_ string, s slowness) bool { return o.Time.Sub(s.to) > longBreak })
 	if c.slow == nil {
-		c.slow = map[string]stretch{}
+		c.slow = map[string]slowness{}
 	}
 	flagged, _ := o.dispatcherSays("builder_slow")
 	// Builders that wait for a readout or the stores are slow through no fault of their own.
@@ -194,11 +203,13 @@ func (c *causes) slowFarm(o *observation) (names []string) {
 		clear(c.slow)
 		return nil
 	}
-	for _, name := range flagged {
-		c.slow[name] = stretch{cmp.Or(c.slow[name].from, o.Time), o.Time}
+	delaying, _ := o.dispatcherSays("readout_slow") // readouts, or else its own node
+	for _, name := range slices.Concat(flagged, delaying) {
+		s := c.slow[name]
+		c.slow[name] = slowness{stretch{cmp.Or(s.from, o.Time), o.Time}, s.compared || slices.Contains(flagged, name)}
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.slow)) {
-		if s := c.slow[name]; s.to.Sub(s.from) >= provenAfter {
+		if s := c.slow[name]; s.compared && s.to.Sub(s.from) >= provenAfter {
 			names = append(names, name)
 		}
 	}

@@ -214,3 +214,18 @@ func TestASpillIsBlamedOnTheReadoutThatEventsAreBuiltWithout(t *testing.T) {
 	})
 	r.recorded("spill_full", "(at fault: readout-1)")
 }
+
+func TestADispatchersOwnSlownessCountsOnceItsSuccessorFindsItSlow(t *testing.T) {
+	for last, want := range map[string]string{"readout_slow/farm-1": "not raised", "builder_slow/farm-1": "[farm-1]"} {
+		var c causes
+		var got string
+		for second, gauge := range []string{"readout_slow/farm-1", "readout_slow/farm-1", "readout_slow/farm-1", last} {
+			o := spillingSite(&c, second)
+			o.pulses[0].last.Metrics.Gauges = map[string]float64{"dispatching": 1, gauge: 1}
+			got = partiesOf(o, "farm_slow")
+		}
+		if got != want {
+			t.Errorf("after %s: %s", last, got)
+		}
+	}
+}

@@ -33,14 +33,14 @@ func (l *lead) endCall(now time.Time, p *peer) {
 }
 
 // slow names the readouts that keep the dispatcher waiting. If most readouts do, the dispatcher's own link must be
-// slow, and slow names this node instead.
+// slow, and slow names this node instead. So it does if this process is being held up.
 func (l *lead) slow(now time.Time) (names []string) {
 	for i := range l.peers {
 		if d := &l.peers[i].delay; d.sum > slowDelay && d.left(now) > slowDelay {
 			names = append(names, l.node.Readouts[i].Name())
 		}
 	}
-	if 2*len(names) > len(l.peers) && len(l.peers) > 1 || l.delay.left(now) > slowDelay {
+	if 2*len(names) > len(l.peers) && len(l.peers) > 1 || l.delay.left(now) > slowDelay || l.node.turn.Slow(now) {
 		return []string{l.node.Self.Name()}
 	}
 	return names

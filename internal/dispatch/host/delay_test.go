@@ -62,3 +62,16 @@ func TestADispatcherWhoseLinkIsSlowNamesItselfIfNoOtherIsQuicker(t *testing.T) {
 		t.Errorf("the dispatcher says %+v", r.machines[3].Health(r.now))
 	}
 }
+
+func TestADispatcherThatLimpsNamesItselfBeforeItIsReplaced(t *testing.T) {
+	r := newSite(t, 3, 2)
+	r.startRun()
+	r.run(time.Second)
+	for range 6 { // no single stall is long enough to count as a pause
+		r.now = r.now.Add(100 * ms)
+		r.run(10 * ms)
+	}
+	if h := r.machines[3].Health(r.now); !slices.Equal(h.Slow, []string{"farm-0"}) {
+		t.Errorf("the dispatcher says %+v", h)
+	}
+}

@@ -114,6 +114,9 @@ func (t *Turn) Dispatching() bool { return t.dispatching }
 // One that dispatches without leading only stands by for builders, and decides no loss.
 func (t *Turn) Leading(now time.Time) bool { return t.dispatching && t.followed && !t.outranked(now) }
 
+// Slow reports whether the node has lately failed to keep up. It is replaced only if that lasts.
+func (t *Turn) Slow(now time.Time) bool { return t.lag.slow(now) }
+
 // Rival is the other dispatcher that the readouts follow, if they have lately heard from one.
 func (t *Turn) Rival(now time.Time) (rival wire.Candidate, lives bool) {
 	return t.rival.Candidate, t.rivalLives(now)
