@@ -257,14 +257,41 @@ func (c *cluster) credentials() *credentials.Set {
 
 func (c *cluster) dir(member int) string { return c.site.NodeDir(c.members[member]) }
 
-// backUp copies a member's disk as a power cut would leave it, and returns the
-// function that rolls the disk back to that.
+// pause returns once every thread of a member has stopped. The signal alone only asks for that.
+func (c *cluster) pause(member int) {
+	c.signal(member, syscall.SIGSTOP)
+	_, err := syscall.Wait4(c.procs[member].cmd.Process.Pid, nil, syscall.WUNTRACED, nil)
+	must(c.t, err)
+}
+
+func (c *cluster) disk(member int) disk {
+	config, err := New(Config{Site: c.site.Site, Node: c.members[member], Dir: c.dir(member), Credentials: c.credentials()}).serverConfig()
+	must(c.t, err)
+	return disk{config: config}
+}
+
+// appliedPastItsLog reports whether a folder's database is ahead of its log (see applied.go).
+func (c *cluster) appliedPastItsLog(member int, dir string) bool {
+	d := c.disk(member)
+	d.config.DataDir = filepath.Join(dir, "etcd")
+	log, err := d.read()
+	must(c.t, err)
+	a, err := readApplied(d.config.BackendPath())
+	must(c.t, err)
+	return a.Index > log.end.Index
+}
+
+// backUp copies a member's disk as a power cut would leave it, and returns the function that rolls the disk back to that.
+// Its callers need a disk that is old but sound, so it chooses a moment at which the log has all that the database has.
 func (c *cluster) backUp(member int) (rollBack func()) {
 	c.awaitVoting()
 	saved := filepath.Join(c.t.TempDir(), "disk")
-	c.signal(member, syscall.SIGSTOP)
-	must(c.t, exec.Command("cp", "-a", "--sparse=always", c.dir(member), saved).Run())
-	c.signal(member, syscall.SIGCONT)
+	for ahead := true; ahead; ahead = c.appliedPastItsLog(member, saved) {
+		must(c.t, os.RemoveAll(saved))
+		c.pause(member)
+		must(c.t, exec.Command("cp", "-a", "--sparse=always", c.dir(member), saved).Run())
+		c.signal(member, syscall.SIGCONT)
+	}
 	return func() {
 		must(c.t, os.RemoveAll(c.dir(member)))
 		must(c.t, os.Rename(saved, c.dir(member)))

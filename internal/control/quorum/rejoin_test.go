@@ -128,6 +128,28 @@ func TestDamagedLogIsReplaced(t *testing.T) {
 	c.needs(victim)
 }
 
+// etcd applies a committed entry while it is still writing it to a follower's log, and a power cut can come in between.
+func TestADatabaseThatIsAheadOfItsLogAndALostDiskLoseNothing(t *testing.T) {
+	c := startCluster(t, 3)
+	c.awaitVoting()
+	_, followers := c.progress()
+	ahead, wiped := followers[0], followers[1]
+	rollBack := c.backUp(ahead)
+	for began := time.Now(); time.Since(began) < 300*time.Millisecond; { // the database is written every 100 ms
+		c.progress()
+	}
+	c.kill(c.all()...)
+	path := c.disk(ahead).config
+	database, err := os.ReadFile(path.BackendPath())
+	must(t, err)
+	rollBack()
+	must(t, os.WriteFile(path.BackendPath(), database, 0o600))
+	must(t, os.RemoveAll(c.dir(wiped)))
+	c.start(c.all()...)
+	c.awaitAction(ahead, copyState)
+	c.needs(ahead)
+}
+
 func TestPausedLeaderIsFencedOff(t *testing.T) {
 	c := startCluster(t, 3)
 	c.awaitVoting()
@@ -155,9 +177,7 @@ func (c *cluster) refound() (putBack []func()) {
 }
 
 func (c *cluster) founding(member int) uint64 {
-	config, err := New(Config{Site: c.site.Site, Node: c.members[member], Dir: c.dir(member), Credentials: c.credentials()}).serverConfig()
-	must(c.t, err)
-	log, err := disk{config: config}.read()
+	log, err := c.disk(member).read()
 	must(c.t, err)
 	return log.cluster
 }
