@@ -94,7 +94,14 @@ func (c *cluster) dropUnsynced(n record.Node) error {
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
-	return errors.Join(err, c.mount(n))
+	if err := errors.Join(err, c.mount(n)); err != nil {
+		return err
+	}
+	// A file system that is still mounted elsewhere comes back as it was left, and its node would seem to have a broken disk.
+	if err := c.sync(n); err != nil {
+		return fmt.Errorf("the disk of %s is still shut down, probably because another mount namespace holds it; run the checker under `unshare --mount`: %w", n.Name(), err)
+	}
+	return nil
 }
 
 func execute(name string, args ...string) error {
