@@ -31,7 +31,7 @@ etcd's quota is off. The leader also maps those 330 MB. Added to [the measured f
 
 **One wiped rack and new stores in another, in the same restart of control, cause a hold.** A backup from before those stores joined would look the same, so this was left. New stores in two racks alone hold nothing.
 
-**`TestDisksOfAnEarlierFoundingCanBePutBackOneAtATime` failed once in 14 runs**, on a crowded machine. A member found the test's copy of its folder damaged as it started, before any load. The likely cause is that the copy caught a follower's database ahead of its log. That was not confirmed.
+**`TestDisksOfAnEarlierFoundingCanBePutBackOneAtATime` failed once in 14 runs**, on a crowded machine. A member found the test's copy of its folder damaged as it started, before any load. The test [has since been corrected](../bugs/a-tests-copy-of-a-running-member.md).
 
 ## What held
 

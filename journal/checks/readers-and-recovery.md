@@ -18,7 +18,7 @@ Sites of real processes ran for about 15 minutes in all.
 | Under a leader of `e605018`, `recover` said "Nothing to do" after it had recovered | Fixed |
 | `decisions` left out destroyed decisions, and exited with 0 | Fixed |
 | `export` left out 331 of 493 events that had been listed, and exited with 0. `transfer` exits with 0 too | `export` now fails, and the checker's drill `late-results` accepts that failure while it hides results. `transfer` is open. An earlier try of that drill hung before its export, probably because it had no mount namespace of its own |
-| In that drill, after the power cut, the control nodes called themselves damaged and elected no leader | Open, with the cause unknown. One later run on idle cores passed, which does not explain it |
+| In that drill, after the power cut, the control nodes called themselves damaged and elected no leader | [Reproduced as a fault of the checker](../bugs/control-seemed-damaged-after-a-power-cut.md), which now reports it |
 | The lost disks returned during the hold, but a lost `stage2 move` did not. After the hold, 44 of 149 saved events were no longer saved | [Refused without consent](../a-recovery-holds.md#decisions-that-have-returned) |
 
 ## Changed tests
