@@ -58,7 +58,7 @@ payload for later blocks. This needs an operator's or a calibrator's credentials
 				return err
 			}
 			if given.TooLate > 0 {
-				notice(cmd, "Warning: the payload comes too late for %s, which stage two had begun to decide. `kestrel conditions list --run %d` shows what those use.",
+				notice(cmd, "Warning: the payload comes too late for %s, in which events had been decided without it. `kestrel conditions list --run %d` shows what those use.",
 					english.Plural(int(given.TooLate), "block", ""), given.Run)
 			}
 			var names, lines []string

@@ -14,6 +14,15 @@ func obey[Reply any](l *leader, c caller, fn func(*ledger.Ledger, time.Time) (Re
 	})
 }
 
+// hasObeyed reports whether an earlier try of a command has acted. A repeat can still fail in the checks before obey, if
+// the site has moved on, and that must not pass for a refusal of the command.
+func (l *leader) hasObeyed(c caller) (has bool) {
+	if c.token != "" {
+		l.apply(func(lg *ledger.Ledger, _ time.Time) { has = lg.HasObeyed(c.token) })
+	}
+	return has
+}
+
 // obeyMenu is obey for a command that returns a stored menu, of which only the version is remembered.
 func obeyMenu(l *leader, c caller, fn func(*ledger.Ledger, time.Time) (model.Menu, error)) (model.Menu, error) {
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (m model.Menu, err error) {

@@ -196,11 +196,12 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		if token := r.Header.Get(rpc.CommandHeader); len(token) > maxTokenBytes {
 			return nil, rpc.ErrInvalid.With("%s may have at most %d bytes", rpc.CommandHeader, maxTokenBytes)
 		} else if token != "" {
-			c.token = fmt.Sprintf("%x", sha256.Sum256([]byte(token+call.Path+string(body))))[:32]
+			meant, _ := json.Marshal(request) // a repeat may spell its JSON in another way. What was decoded can be encoded.
+			c.token = fmt.Sprintf("%x", sha256.Sum256([]byte(token+call.Path+string(meant))))[:32]
 			c.command = c.token + " " + call.Path
 		}
 		reply, err := handle(l, c, request)
-		if refusal := rpc.ErrNotLeader; err != nil && c.changed.Load() {
+		if refusal := rpc.ErrNotLeader; err != nil && (c.changed.Load() || l.hasObeyed(c)) {
 			errors.As(err, &refusal)
 			err = refusal.InDoubt()
 		} else if err == nil && call.Access.IsCommand() && !c.changed.Load() {

@@ -155,7 +155,7 @@ var ErrLost = errors.New("the stores have lost this part; store it again with `k
 
 func (o storesOrigin) readFrom(ctx context.Context, id segment.ID, stores []string) (data []byte, _ error) {
 	if len(stores) == 0 {
-		return nil, fmt.Errorf("no store that answers has %v", id)
+		return nil, fmt.Errorf("no store that answers has %v: %w", id, storeclient.ErrUnanswered)
 	}
 	data = make([]byte, 0, min(max(id.Bytes, 0), maxPieceBytes))
 	err := o.stores.Read(ctx, id, stores, func(r *segment.Reader) error {

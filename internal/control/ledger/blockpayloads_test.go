@@ -195,3 +195,16 @@ func TestAPayloadDoesNotReachBackToDecisionsWhoseDisksAreAway(t *testing.T) {
 		}
 	}
 }
+
+func TestAPayloadOfStageOneComesTooLateForTheBlocksThatAreTaken(t *testing.T) {
+	r := newGateRig(t, conditions.Rule{Name: "alignment", ReadIn: [2]bool{true, false}})
+	r.parkBlocks(2, 1, false)
+	if given := r.give("a", 1, ids.Range{}); given.TooLate < 2 || given.Blocks.First < 2 {
+		t.Errorf("with two blocks parked, the payload is given as %+v", given)
+	}
+	r.cut(2, true)
+	r.pass(5 * time.Second)
+	if _, err := r.offer("b", 1, ids.Range{}); !errors.Is(err, rpc.ErrConflict) {
+		t.Errorf("a run that has ended takes it, with %v", err)
+	}
+}

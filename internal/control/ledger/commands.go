@@ -42,6 +42,11 @@ func Once[Reply any](l *Ledger, token string, act func() (Reply, error)) (reply 
 	return reply, err
 }
 
+// HasObeyed reports whether Once has obeyed a command.
+func (l *Ledger) HasObeyed(token string) bool {
+	return slices.ContainsFunc(l.history.Commands, func(c bulletin.Obeyed) bool { return c.Token == token })
+}
+
 // FoundNothingToDo reports whether Once has obeyed a command, whose effect held already.
 func (l *Ledger) FoundNothingToDo(token string) bool {
 	token, _, _ = strings.Cut(token, " ")
@@ -80,7 +85,7 @@ func (l *Ledger) RecoverOnce(token, who string, request userapi.Recover, now tim
 		l.history.RememberRecovery(token)
 	}
 	token, _, _ = strings.Cut(token, " ")
-	state.Recovered = slices.ContainsFunc(l.history.Commands, func(c bulletin.Obeyed) bool { return c.Token == token })
+	state.Recovered = l.HasObeyed(token)
 	return state, err
 }
 

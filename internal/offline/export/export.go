@@ -159,7 +159,7 @@ type exporter struct {
 	parts    parts.Names
 	result   Result
 	waiting  bool     // for the end of an outage
-	releases sync.Map // for raw files: a function for each release, which writes it once
+	releases sync.Map // for raw files: a *releaseFile for each release
 
 	// These are for tables.
 	forAnyMenu   bool // the columns were chosen for every run, so this one may lack some

@@ -34,8 +34,10 @@ type sample struct {
 	// suits, unless nil, says whether events that were recorded under a menu may be taken.
 	suits func(was *menu.Menu) bool
 	// debug takes events in debug too. A move leaves them out, since not all of their lines judged them.
-	debug  bool
-	biased bool // some event was not saved to its stream by a blind line
+	debug bool
+	// inFiles has, by fill, the events of the raw files so far. An event is in the file of every stream that has saved it.
+	inFiles map[ids.Fill]ids.Set
+	biased  bool // some event was not saved to its stream by a blind line
 }
 
 // choose picks the first saved or parked events among those offered, up to the limit. They are all of one stream, or
@@ -159,6 +161,7 @@ func following(ctx context.Context, reader *archive.Reader, c *archive.Contents,
 
 func (s *sample) readFiles(ctx context.Context, paths []string) error {
 	var menus menu.Cache
+	s.inFiles = map[ids.Fill]ids.Set{}
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(archive.BlocksAtOnce())
 	for _, path := range paths {
@@ -185,7 +188,10 @@ func (s *sample) readFile(ctx context.Context, reading *errgroup.Group, menus *m
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	chosen := s.choose(was, reader.Header.Stream, &reader.Sheet, reader.Sheet.Held())
+	earlier := s.inFiles[reader.Sheet.Fill]
+	chosen := s.choose(was, reader.Header.Stream, &reader.Sheet, reader.Sheet.Held().Minus(earlier))
+	earlier.AddSet(chosen)
+	s.inFiles[reader.Sheet.Fill] = earlier
 	reading.Go(func() error {
 		if err := errors.Join(s.read(ctx, judge.Case{Menu: was, Boards: reader.Header.Boards}, reader.Header.Stream, &reader.Sheet, chosen, reader.Events), file.Close()); err != nil {
 			return fmt.Errorf("%s: %w", path, err)

@@ -147,6 +147,9 @@ func TestFileOfBlindEventsIsUnbiased(t *testing.T) {
 	if r, err := Files(t.Context(), nil, Menus{Tried: m}, []string{path}, 10); err != nil || !r.Unbiased || r.Lines[0].Passed != 0.5 || r.Lines[0].Saved != 0.25 {
 		t.Errorf("got %v and\n%s", err, r)
 	}
+	if r, err := Files(t.Context(), nil, Menus{Tried: m}, []string{path, path}, 10); err != nil || r.Events != 4 {
+		t.Errorf("with each event in two files, got %v and\n%s", err, r)
+	}
 }
 
 func TestATrialGivesTheSameBitsEachTime(t *testing.T) {

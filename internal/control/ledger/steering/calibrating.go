@@ -122,7 +122,7 @@ func (ca *Calibrating) place(request userapi.GivePayload, barred ids.Set) (p giv
 	tooLate.AddSet(barred)
 	valid := tooLate.Missing(asked)
 	if len(valid) == 0 || r != nil && r.Ended() && valid[0].First >= r.Blocks().Len() {
-		return p, rpc.ErrConflict.With("the payload comes too late, since stage two has begun to decide all those blocks of run %d, and a decision never changes; "+
+		return p, rpc.ErrConflict.With("the payload comes too late, since all those blocks of run %d are being decided without it, and a decision never changes; "+
 			"`kestrel conditions list --run %[1]d` shows what they used", number)
 	}
 	p.PayloadGiven = userapi.PayloadGiven{Name: request.Name, Run: number, Hash: request.Hash, Blocks: valid.Span(), TooLate: tooLate.Len()}
@@ -148,7 +148,8 @@ func (ca *Calibrating) decidedIn(r *timeline.Run, name string, asked ids.Range) 
 		rule, _ := conditions.RuleFor(ca.menus.Rules[f.DecidingMenu(r.First+block)], name)
 		_, recorded := ca.payloads.Table.At(name, r.Number, block)
 		// A block that has closed without the payload that its menu needs had nothing to judge. A late result may still bring it some.
-		if drained || !rule.ReadIn[1] && !f.Takes(r.First+block) || (recorded || !rule.ReadIn[1]) && f.DecidedInStageTwo(r.First+block) {
+		onlyInStageOne := rule.ReadIn[0] && !rule.ReadIn[1] // which has judged every block that is taken
+		if drained || onlyInStageOne || !rule.ReadIn[1] && !f.Takes(r.First+block) || (recorded || !rule.ReadIn[1]) && f.DecidedInStageTwo(r.First+block) {
 			decided.Add(ids.One(block))
 		}
 	}
