@@ -237,6 +237,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-drivers-outage-looks-sound.md](bugs/a-drivers-outage-looks-sound.md): The blocks of a driver's outage were empty and good.
 - [a-false-all-clear.md](bugs/a-false-all-clear.md): `under_replicated` ended while copies were still missing.
 - [a-far-too-short-farm-never-parks.md](bugs/a-far-too-short-farm-never-parks.md): A farm that was far too short never parked.
+- [a-feeder-stayed-at-a-former-holder.md](bugs/a-feeder-stayed-at-a-former-holder.md): A feeder stayed at a former holder.
 - [a-feeder-waited-for-a-finished-run.md](bugs/a-feeder-waited-for-a-finished-run.md): A feeder waited for a run that the site had finished.
 - [a-feeder-waits-at-a-standby.md](bugs/a-feeder-waits-at-a-standby.md): A feeder that reached a standby spare between runs stayed there.
 - [a-fill-began-behind-its-mirrors.md](bugs/a-fill-began-behind-its-mirrors.md): A fill began before the nodes could hear of it.
@@ -244,12 +245,14 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-flipped-bit-in-a-transfers-manifest.md](bugs/a-flipped-bit-in-a-transfers-manifest.md): One flipped bit in a transfer's manifest gave wrong answers.
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
 - [a-forced-stop-ended-readouts-apart.md](bugs/a-forced-stop-ended-readouts-apart.md): A forced stop ended the readouts at different IDs.
+- [a-former-holder-revived-a-fill.md](bugs/a-former-holder-revived-a-fill.md): A former holder revived a fill that had ended.
 - [a-large-event-brought-advice-to-add-nodes.md](bugs/a-large-event-brought-advice-to-add-nodes.md): An event that was too large brought advice to add nodes.
 - [a-long-block-hid-lost-samples.md](bugs/a-long-block-hid-lost-samples.md): A long block hid lost samples.
 - [a-mostly-dead-detector-was-good.md](bugs/a-mostly-dead-detector-was-good.md): A mostly dead detector was good.
 - [a-move-emptied-summaries.md](bugs/a-move-emptied-summaries.md): A move emptied summaries without `--force`.
 - [a-move-was-tried-with-the-wrong-payload.md](bugs/a-move-was-tried-with-the-wrong-payload.md): A move was tried with the wrong payload.
 - [a-new-store-counted-as-a-lost-disk.md](bugs/a-new-store-counted-as-a-lost-disk.md): A new store counted as a lost disk.
+- [a-place-left-its-backlog.md](bugs/a-place-left-its-backlog.md): A readout's place left a backlog in its spill.
 - [a-race-in-etcd.md](bugs/a-race-in-etcd.md): A harmless data race inside etcd failed a test.
 - [a-removed-rule-still-deleted-freed-events.md](bugs/a-removed-rule-still-deleted-freed-events.md): A lifecycle rule that had been removed still deleted freed events.
 - [a-repeated-put-took-a-name-back.md](bugs/a-repeated-put-took-a-name-back.md): A repeated `release put` took a name back.
@@ -258,6 +261,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-revised-block-was-good-unchecked.md](bugs/a-revised-block-was-good-unchecked.md): A revised block was good without a check.
 - [a-rule-in-another-dialect.md](bugs/a-rule-in-another-dialect.md): A lifecycle rule that was not understood passed for none.
 - [a-short-farm-masked-a-sick-board-late.md](bugs/a-short-farm-masked-a-sick-board-late.md): A short farm masked a sick board late, and its stop seemed to hang.
+- [a-standby-spare-booted-first.md](bugs/a-standby-spare-booted-first.md): An uncabled spare that booted first kept the place.
 - [a-stopped-site-did-not-open.md](bugs/a-stopped-site-did-not-open.md): A stopped site that was more than one site version behind did not open.
 - [a-stray-archive-unfiled-volumes-for-ever.md](bugs/a-stray-archive-unfiled-volumes-for-ever.md): A leftover archive was never deleted, and made the ledger write manifests without end.
 - [a-stuck-board-passed-in-a-backlog.md](bugs/a-stuck-board-passed-in-a-backlog.md): A stuck board passed in a backlog.

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
@@ -48,8 +49,18 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	}
 	unfit := l.checkSpare(lg, beat)
 	err := cmp.Or(m.Place.CheckClaim(claim, m.Node), unfit)
+	if stoodBy {
+		lg.NoteStandby(beat.Node, now)
+	}
+	stoodBy = stoodBy || m.Place.StandsBy(claim) && m.Place.HasStoodBy(beat.Node) // before it restarted
 	if err == nil && stoodBy {
 		err = checkNotResting(lg, m, claim)
+	}
+	if err == nil {
+		byPerson := !stoodBy && !m.Place.WasHeldBy(beat.Node) && claim.HolderSilent
+		if leaving := l.checkLeaving(lg, m.Place.At(m.Node), byPerson, now); leaving != nil {
+			err = rpc.ErrConflict.With("%s also runs at %s, and cannot have the place yet: %v", beat.Node.Name(), beat.Node.DataAddr(), leaving)
+		}
 	}
 	if err == nil {
 		if stoodBy && !claim.Fed {
@@ -114,8 +125,7 @@ func (l *leader) moveReadout(c caller, request userapi.MoveReadout) (rpc.None, e
 	})
 }
 
-// checkMove returns the process that an operator has named. It refuses to take the place from a running process that
-// may hold events, since no builder would fetch them afterwards.
+// checkMove returns the process that an operator has named.
 func (l *leader) checkMove(lg *ledger.Ledger, request userapi.MoveReadout, now time.Time) (site.Node, error) {
 	at, known := lg.ReadoutAt(request.Node)
 	if !known {
@@ -124,7 +134,7 @@ func (l *leader) checkMove(lg *ledger.Ledger, request userapi.MoveReadout, now t
 	named := func(n site.Node) bool {
 		return n.Name() == request.Node && (request.To == n.Host || request.To == n.DataAddr())
 	}
-	claimants, holder := l.roster.claimants(named, now), l.roster.pulses([]ledger.Member{{Node: at}})[0]
+	claimants := l.roster.claimants(named, now)
 	switch {
 	case named(at) && len(claimants) == 0:
 		return at, nil
@@ -136,10 +146,39 @@ func (l *leader) checkMove(lg *ledger.Ledger, request userapi.MoveReadout, now t
 		return at, rpc.ErrInvalid.With("%s has several addresses on %s; name one, such as %s", request.Node, request.To, claimants[0].node.DataAddr())
 	case claimants[0].unfit != nil:
 		return at, claimants[0].unfit
-	case !l.roster.Late(holder, now) && (len(lg.Orders().Open) > 0 || holder.Heartbeat == nil || len(holder.Leftovers) > 0):
-		return at, rpc.ErrNotReady.With("%s is running at %s, and may hold events; stop it there, or wait until the fill has ended", request.Node, at.DataAddr())
+	}
+	if err := l.checkLeaving(lg, at, true, now); err != nil {
+		return at, rpc.ErrNotReady.With("%v", err)
 	}
 	return claimants[0].node, nil
+}
+
+// longestWaitForBacklog is enough for a readout's process to be restarted.
+const longestWaitForBacklog = 10 * time.Second
+
+// checkLeaving says whether a place may leave its holder. Every move asks it, since no builder fetches from a former holder.
+//
+// byPerson means that an operator commands the move, or has started a spare for a holder that is gone. That gives up a silent
+// holder at once. But nothing would send a running holder's events again, so that one must have none.
+//
+// Any other move counts on the boards to have their last readout_buffer of beam. What is older is in the holder's spill alone.
+// So a running holder must have a short backlog, which leaves time for the move. A silent one may be restarting, and is waited
+// for until the wait has lasted as long as the beam that the move would lose.
+func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, now time.Time) error {
+	holder, buffer := l.roster.pulses([]ledger.Member{{Node: at}})[0], l.site.ReadoutBuffer
+	if l.roster.Late(holder, now) {
+		if byPerson || holder.Heartbeat == nil || now.Sub(holder.At) >= l.roster.LateAfter+min(holder.Backlog-buffer, longestWaitForBacklog) {
+			return nil
+		}
+		return fmt.Errorf("%s at %s has a backlog in its spill, and may be restarting; if it will not be back, give `kestrel node move`", at.Name(), at.DataAddr())
+	}
+	switch {
+	case holder.Heartbeat == nil, holder.Opening, byPerson && (len(lg.Orders().Open) > 0 || len(holder.Leftovers) > 0):
+		return fmt.Errorf("%s is running at %s, and may hold events; stop it there, or wait until the fill has ended", at.Name(), at.DataAddr())
+	case holder.Backlog > buffer/2:
+		return fmt.Errorf("%s at %s may have the only copy of its backlog; keep it running and fed until that is built", at.Name(), at.DataAddr())
+	}
+	return nil
 }
 
 // claimants lists the wanted processes that are calling, and that control has turned down.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -181,4 +182,98 @@ func TestUnderBeamASpareNeedsOnlyItsPlacesBoards(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAPlaceDoesNotFollowAFeederAwayFromABacklog(t *testing.T) {
+	d, old, spare := lendPlace(t)
+	spare.Fed, spare.Backlog = true, 10*d.site.ReadoutBuffer
+	d.knock(time.Second, spare)
+	old.Fed, spare.Fed = true, false
+	if d.knock(time.Minute, spare, old) != "spare" {
+		t.Fatal("the place has left a running holder's backlog")
+	}
+	if d.knock(3*time.Second, old) != "spare" {
+		t.Fatal("the place has left the backlog while its holder restarts")
+	}
+	spare.Boot, spare.Backlog, spare.Opening = spare.Boot+1, 0, true
+	if d.knock(time.Second, spare, old) != "spare" {
+		t.Fatal("the place has left a holder that has yet to open its spill")
+	}
+	if d.knock(3*time.Second, old) != "spare" {
+		t.Fatal("the place has left the backlog during a second restart")
+	}
+	spare.Backlog, spare.Opening = d.site.ReadoutBuffer/4, false
+	if d.knock(time.Second, spare, old) == "spare" {
+		t.Error("the place does not follow the feeder once the backlog is built")
+	}
+}
+
+func TestASilentHolderIsWaitedForOnlyWhileThatMaySaveItsSpill(t *testing.T) {
+	for name, c := range map[string]struct {
+		spilled, wait time.Duration
+		stoodBy       bool
+	}{
+		"no spill":               {0, 0, true},
+		"a short backlog":        {4 * time.Second, 4 * time.Second, true},
+		"a long backlog":         {time.Hour, longestWaitForBacklog, true},
+		"a spare started for it": {time.Hour, 0, false},
+	} {
+		d := newDoor(t)
+		old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0], Backlog: d.site.ReadoutBuffer + c.spilled}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true}
+		spare.Node.Host = "spare"
+		if d.knock(time.Second, old); c.stoodBy {
+			d.knock(2*time.Second, spare, old)
+		}
+		if early, late := d.knock(c.wait+time.Second, spare), d.knock(time.Second, spare); early == "spare" || late != "spare" {
+			t.Errorf("with %s, the readout is at %s after %v, and at %s a second later", name, early, c.wait+time.Second, late)
+		}
+	}
+}
+
+func TestASpareThatStoodByOnlyBorrowsThePlaceAfterAPowerCut(t *testing.T) {
+	d := newDoor(t)
+	old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true}
+	spare.Node.Host = "spare"
+	d.knock(time.Second, old, spare)
+	stored, _ := d.lg.Changes()
+	d.now = d.now.Add(time.Hour)
+	d.lg, d.roster = must(ledger.Open(ledger.Config{Nodes: d.site.Nodes}, stored, d.now)), newRoster(len(d.site.Nodes), d.now)
+	old.Boot, spare.Boot, spare.Refused = 1, 1, false
+	if first, then := d.knock(5*time.Second, spare), d.knock(time.Second, spare, old); first != "spare" || then != old.Node.Host {
+		t.Errorf("the readout is at %s once the spare has booted, and at %s once its own machine has", first, then)
+	}
+}
+
+func TestAPlaceThatTwoSparesHaveBorrowedReturnsToItsOwnMachine(t *testing.T) {
+	d, old, first := lendPlace(t)
+	second := &nodeapi.Heartbeat{Node: first.Node, Spare: true}
+	second.Node.Host = "second"
+	d.knock(time.Second, first, second)
+	if got := d.knock(3*time.Second, second); got != "second" {
+		t.Fatalf("while the first spare is silent, the readout is at %s", got)
+	}
+	if got := d.knock(time.Second, first, second, old); got != old.Node.Host {
+		t.Errorf("once all are back, the readout is at %s", got)
+	}
+}
+
+func TestAHolderThatRebootsKeepsItsBacklogBesideASpare(t *testing.T) {
+	d := newDoor(t)
+	old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0], Backlog: time.Hour}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true, Fed: true}
+	spare.Node.Host = "spare"
+	d.knock(time.Second, old, spare)
+	d.knock(time.Minute, spare)
+	old.Boot++
+	openbug.Expect(t, d.knock(time.Minute, old, spare) == "spare", "nobody fetches the spill of a machine that has lost its place")
+}
+
+func TestASitesOnlyReadoutGetsItsPlaceBackFromAnUncabledSpare(t *testing.T) {
+	d, old, spare := lendPlace(t)
+	d.knock(time.Minute, spare)
+	var got string
+	for bytes := range int64(100) { // the beam reaches no other machine
+		old.Metrics.Counters = map[string]int64{"bytes_in": bytes}
+		got = d.knock(200*time.Millisecond, spare, old)
+	}
+	openbug.Expect(t, got == "spare", "only other readouts' beam shows that a spare has no cables")
 }

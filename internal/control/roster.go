@@ -45,6 +45,9 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
 		}
 		r.beamUntil = now
 	}
+	if last := r.nodes[beat.Node.Name()]; beat.Opening && last.Heartbeat != nil { // its spill is as the last process left it
+		beat.Backlog = last.Backlog
+	}
 	if beat.Node.Role == site.Readout || beat.Node.Role == site.Farm {
 		r.siteCalls = r.extended(r.siteCalls, now)
 	}

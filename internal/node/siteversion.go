@@ -93,7 +93,7 @@ func (e Env) introduce(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_, listed := e.Site.At(e.Node)
-	return e.Control.Introduce(ctx, nodeapi.Heartbeat{Node: e.Node, Boot: e.Boot, Program: program.ID(), Spare: !listed})
+	return e.Control.Introduce(ctx, nodeapi.Heartbeat{Node: e.Node, Boot: e.Boot, Program: program.ID(), Spare: !listed, Opening: e.Node.Role == site.Readout})
 }
 
 // followNotice is called after each heartbeat. It fails if control has told of a site version that this program does not

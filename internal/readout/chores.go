@@ -81,6 +81,7 @@ func (c *chores) run(ctx context.Context) {
 // goroutines, such as the spill's check and the heartbeat, if that would be due before the next mark.
 func (r *readout) doChores(elapsed time.Duration) (next time.Duration) {
 	r.intake.heed(r.duty.step())
+	r.intake.standBy(r.duty.ousted(), time.Now())
 	r.intake.boards.Tick(elapsed)
 	_, heldUp := r.duty.strain.Read()
 	r.duty.heldUp.SetFlag(heldUp)

@@ -114,8 +114,14 @@ func (d *duty) holdUpStart(beat *nodeapi.Heartbeat) {
 // noteRefusal learns from a heartbeat that control has refused the one before.
 func (d *duty) noteRefusal(beat *nodeapi.Heartbeat) {
 	if beat.Refused {
-		d.act(func(f *follower.Follower, _ time.Time) { f.TurnedAway() })
+		d.act(func(f *follower.Follower, now time.Time) { f.TurnedAway(now) })
 	}
+}
+
+func (d *duty) ousted() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.follower.Ousted()
 }
 
 // step advances the follower's time and updates its gauges. It returns the dispatcher's view of this readout.

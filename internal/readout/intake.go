@@ -46,12 +46,8 @@ type intake struct {
 	lacked   *lacked
 	// masked holds the boards that the next run does not need. Only the heartbeats' goroutine uses it.
 	masked parcel.Set
-	// misfedSince is since when it has had a feeder on TCP while control refuses it. It is that goroutine's too.
-	misfedSince time.Time
+	door   door
 }
-
-// standbyPatience is long enough for control to hear of a feeder, which can be a reason to give this readout the place.
-const standbyPatience = time.Second
 
 // taking is a fill that is open.
 type taking struct {
@@ -79,7 +75,7 @@ func (in *intake) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	remote, err := link.Listen(in.Node.ExtraAddr(), in.Credentials.BoardKey)
+	remote, err := link.ListenUnless(in.Node.ExtraAddr(), in.Credentials.BoardKey, in.door.isShut)
 	if err != nil {
 		return err
 	}
@@ -103,26 +99,22 @@ func (in *intake) heed(regard wire.Regard, recent bool) {
 	in.boards.Heed(merge.RegardOf(regard, recent))
 }
 
-// amend says in a heartbeat whether there is a feeder and which events were lacked, and marks it as not ready, with the reason, if the boards could
-// not take a run.
+// amend says in a heartbeat whether there is a feeder, and which events are held or were lacked. It marks the heartbeat as
+// not ready, with the reason, if the boards could not take a run.
 func (in *intake) amend(beat *nodeapi.Heartbeat) {
-	beat.Fed, beat.Lacked = in.boards.FedOverTCP(), in.lacked.all()
+	beat.Fed, beat.Lacked = in.door.hadFeeder() || in.boards.FedOverTCP(), in.lacked.all()
+	beat.Opening = !in.ordered.Load()
+	for _, t := range *in.taking.Load() {
+		beat.Backlog += t.buffer.Backlog()
+	}
 	if obstacle := in.program.obstacle(in.masked); obstacle != nil {
 		beat.Ready, beat.Obstacle = false, obstacle
 	}
-	in.standBy(beat, time.Now())
 }
 
-// standBy sends feeders away from a readout that has no place. One that came while the readout with the place was
-// restarting would otherwise wait here for ever.
-func (in *intake) standBy(beat *nodeapi.Heartbeat, now time.Time) {
-	switch {
-	case !beat.Refused || !beat.Fed || len(*in.taking.Load()) > 0:
-		in.misfedSince = time.Time{}
-	case in.misfedSince.IsZero():
-		in.misfedSince = now
-	case now.Sub(in.misfedSince) >= standbyPatience:
-		in.misfedSince = time.Time{}
+// standBy sends feeders away from a readout that has no place.
+func (in *intake) standBy(ousted bool, now time.Time) {
+	if in.door.step(ousted, ousted && in.boards.FedOverTCP(), now) {
 		in.boards.HangUp()
 	}
 }
@@ -148,6 +140,7 @@ func (in *intake) take(orders []model.Fill, wrong *follower.WrongHead) error {
 	}
 	in.taking.Store(&open)
 	in.ordered.Store(true)
+	in.door.open() // new orders may have brought the place, and its feeder should not wait for the next step
 	in.boards.Take(orders, buffers)
 	for _, t := range was {
 		if !slices.Contains(buffers, t.buffer) {

@@ -116,11 +116,13 @@ var Steps = []Step{
 			"control/ledger": "A record has the histograms of a family of menus. A store's record says whether its disk has a mark yet. " +
 				"A fill's record lists the events that blocks have gained since their boards were checked, and says whether its stop has returned without its feeders.",
 
+			"control/membership": "A readout's place lists the spares that have stood by.",
+
 			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind.",
 
 			"proto/model": "A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders.",
 
-			"proto/nodeapi": "A store says whether its mount leaves no note on its machine. " +
+			"proto/nodeapi": "A store says whether its mount leaves no note on its machine. A readout says how long its backlog is. " +
 				"Samples of the boards say which events they are from, and may have checksums. A report of blocks says whose feeders a stop waits for. The previous program can ignore all of that.",
 
 			"proto/rpc": "A client no longer asks a member that has refused it whether it leads.",

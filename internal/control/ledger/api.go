@@ -341,6 +341,8 @@ func (l *Ledger) MoveReadout(who string, to site.Node, now time.Time) error {
 	return l.presence.MoveReadout(who, to, now)
 }
 
+func (l *Ledger) NoteStandby(spare site.Node, now time.Time) { l.presence.NoteStandby(spare, now) }
+
 func (l *Ledger) SetStanding(who string, request userapi.SetStanding, now time.Time) error {
 	return l.presence.SetStanding(who, request, now)
 }

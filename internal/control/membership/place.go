@@ -8,8 +8,8 @@ import (
 	"valmont.example/kestrel/internal/site"
 )
 
-// maxFormerHolders bounds a place's record. The oldest address is forgotten first.
-const maxFormerHolders = 64
+// maxAddresses bounds each list in a place's record. The oldest address is forgotten first.
+const maxAddresses = 64
 
 // recablingTakes is the least time in which a person could notice a silent readout and move its cables to a spare.
 const recablingTakes = 30 * time.Second
@@ -30,6 +30,9 @@ type Place struct {
 	// cables, so it only borrows the place. The field is zero for any other holder, and is cleared once the spare has had a
 	// fragment or a TCP feeder, or an operator has confirmed it.
 	BorrowedAt time.Time `json:"borrowed_at,omitzero"`
+	// Standbys has the addresses of the spares that have stood by, oldest first. Such a spare only borrows the place even
+	// after it has restarted, since it may simply have booted before the holder.
+	Standbys []string `json:"standbys,omitempty"`
 }
 
 // At returns where builders are to find the readout. listed is its entry in control's site file. An edit of that file
@@ -59,9 +62,34 @@ func (p *Place) Give(to, listed site.Node) (changed bool) {
 	} else if onSpare { // the listed machine had the place, though this ledger has never heard it
 		former = append(former, listed.DataAddr())
 	}
-	*p = Place{Holder: to, OnSpare: onSpare, Generation: p.Generation + 1, Former: former[max(len(former)-maxFormerHolders, 0):]}
+	*p = Place{Holder: to, OnSpare: onSpare, Generation: p.Generation + 1, Former: newest(former), Standbys: p.Standbys}
 	return true
 }
+
+// MarkBorrowed records that the new holder only borrows the place. If the holder before it had only borrowed the place too,
+// the first lender stays last in Former, and so can get the place back.
+func (p *Place) MarkBorrowed(at time.Time, before Place) {
+	if last := len(p.Former) - 1; !before.BorrowedAt.IsZero() && last > 0 {
+		p.Former[last-1], p.Former[last] = p.Former[last], p.Former[last-1]
+	}
+	p.BorrowedAt = at.UTC()
+}
+
+// HasStoodBy reports whether a machine is recorded as a spare that has stood by.
+func (p Place) HasStoodBy(machine site.Node) bool {
+	return slices.Contains(p.Standbys, machine.DataAddr())
+}
+
+// NoteStandby records that a spare stands by, and reports whether the record has changed.
+func (p *Place) NoteStandby(spare site.Node) (changed bool) {
+	if p.HasStoodBy(spare) {
+		return false
+	}
+	p.Standbys = newest(append(slices.Clone(p.Standbys), spare.DataAddr()))
+	return true
+}
+
+func newest(addresses []string) []string { return addresses[max(len(addresses)-maxAddresses, 0):] }
 
 // Claim describes a process that runs under a readout's name, but not where the place is.
 type Claim struct {
@@ -92,7 +120,8 @@ func (p Place) returnsTo(c Claim) bool {
 // StandsBy reports whether a process is a spare that gets the place as soon as the holder falls silent.
 func (p Place) StandsBy(c Claim) bool { return c.Spare && !p.WasHeldBy(c.Node) }
 
-// CheckClaim returns nil if the place is to move to the claimant, and otherwise says why not.
+// CheckClaim returns nil if the claimant is entitled to the place, and otherwise says why not. Whether the holder's events
+// allow a move is a separate question.
 //
 // A machine that has never held the place was started by an operator for that purpose, so it may follow a silent holder.
 // A former holder may simply have booted again, so silence never gives it the place. A TCP feeder does, since the feeder

@@ -2,6 +2,7 @@ package nodeapi
 
 import (
 	"context"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
@@ -71,8 +72,12 @@ type Heartbeat struct {
 	Dir string `json:"dir,omitempty"`
 	// Spare means that the node is not at the address that its site file gives it.
 	Spare bool `json:"spare,omitempty"`
-	// Fed means that a feeder is connected to the readout over TCP.
+	// Fed means that a feeder is connected to the readout over TCP, or has just been sent away.
 	Fed bool `json:"fed,omitempty"`
+	// Backlog is the beam time that a readout's unreleased events span, in memory or spilled.
+	Backlog time.Duration `json:"backlog_ns,omitempty"`
+	// Opening means that a readout has yet to open the fills on its disk, and so does not know its Backlog.
+	Opening bool `json:"opening,omitempty"`
 	// Refused means that control has told this process that another is running in its place.
 	Refused bool `json:"refused,omitempty"`
 	// Loads is the dispatcher's estimate for each resource, the scarcest first. Other nodes leave it empty.

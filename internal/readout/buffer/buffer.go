@@ -199,6 +199,13 @@ func (buf *Buffer) Newest() Head {
 	return buf.index.Head
 }
 
+// Backlog is the beam time from the oldest unreleased event, in memory or spilled, to the newest mark.
+func (buf *Buffer) Backlog() time.Duration {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Backlog()
+}
+
 func (buf *Buffer) nextChange() <-chan struct{} {
 	if buf.changed == nil {
 		buf.changed = make(chan struct{})

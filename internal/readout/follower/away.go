@@ -1,6 +1,10 @@
 package follower
 
-import "time"
+import (
+	"time"
+
+	"valmont.example/kestrel/internal/proto/wire"
+)
 
 // awayAfter is the gap between steps which shows that the process was paused. It is shorter than the notice with which
 // a stop is announced.
@@ -14,13 +18,25 @@ type absence struct {
 	// The readout waits for this many more calls from an informed dispatcher, but not past the time in until.
 	calls int
 	until time.Time
-	// told means that this process has had orders from control, or another node's call as dispatcher. turnedAway is set by TurnedAway.
+	// told means that this process has had orders from control, or another node's call as dispatcher, since it last lost its place.
+	// turnedAway is set by TurnedAway.
 	told, turnedAway bool
 }
 
 // TurnedAway records that control refuses this process, as it does if another machine has the readout's place. The site
 // is then running without it, and the fill on its disk may be long over. So it waits for news without a limit.
-func (f *Follower) TurnedAway() { f.absence.turnedAway = true }
+//
+// What it was told before no longer counts, unless another node still calls it as the dispatcher. In that case it may have
+// been given the place just before control went down, so that the refusal is the older news.
+func (f *Follower) TurnedAway(now time.Time) {
+	called := f.reached(now) && f.following.Candidate != wire.CandidateOf(f.Self)
+	f.absence.turnedAway, f.absence.told = true, f.absence.told && called
+}
+
+// Ousted reports whether another machine has the readout's place, as far as this process knows.
+func (f *Follower) Ousted() bool { return f.absence.ousted() }
+
+func (a *absence) ousted() bool { return a.turnedAway && !a.told }
 
 // absenceAtStart is that of a new process. One that holds no fill may have replaced a machine that vanished, and is called
 // only after the dispatcher's call to that machine has timed out. Its ring is as new as it is, so it can afford to wait longer.
@@ -52,5 +68,5 @@ func patienceAfter(away, buffer time.Duration) time.Duration {
 
 // over reports whether the readout has heard enough, or has waited long enough.
 func (a *absence) over(now time.Time) bool {
-	return (a.calls == 0 || !now.Before(a.until)) && (a.told || !a.turnedAway)
+	return (a.calls == 0 || !now.Before(a.until)) && !a.ousted()
 }

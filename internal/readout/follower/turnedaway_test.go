@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -32,7 +33,7 @@ func TestAReadoutThatControlTurnsAwayOffersNoFillFromItsDisk(t *testing.T) {
 	} {
 		f := New(now, Config{Self: self, Buffer: 2 * time.Second, Buffers: &restarted{}}, State{Orders: orders, Fills: []Fill{{Fill: fill}}})
 		if c.turnedAway {
-			f.TurnedAway()
+			f.TurnedAway(now)
 		}
 		c.then(f)
 		for range 100 {
@@ -49,7 +50,7 @@ func TestARepairedReadoutOffersAFinishedFillOnlyIfControlAsksForIt(t *testing.T)
 	fill := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}
 	saved, now := model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}}, fill.Start
 	f := New(now, Config{Buffer: 2 * time.Second, Buffers: unreleased{}}, State{Orders: saved, Fills: []Fill{{Fill: fill}}})
-	f.TurnedAway()
+	f.TurnedAway(now)
 	for i, late := range [][]model.LateFill{nil, {{OpenFill: saved.Open[0], End: 50, Released: 50}}} {
 		f.Obey(model.Orders{Version: uint64(2 + i), Fill: &fill, Late: late})
 		for range 100 {
@@ -58,6 +59,27 @@ func TestARepairedReadoutOffersAFinishedFillOnlyIfControlAsksForIt(t *testing.T)
 		}
 		if _, offers := f.StopOf(now, 1); offers != (late != nil) {
 			t.Errorf("with the late fills %+v, the readout offers the fill: %v", late, offers)
+		}
+	}
+}
+
+func TestAReadoutThatLosesItsPlaceWhileItRunsOffersItsFillNoLonger(t *testing.T) {
+	fill := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}
+	orders := model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}}
+	call := &wire.Call{Claim: wire.Claim{Candidate: wire.CandidateOf(site.Node{Role: site.Farm}), Standing: wire.Sound}, Epoch: orders.Epoch(), Informed: true}
+	for _, stillCalled := range []bool{false, true} {
+		now := fill.Start
+		f := New(now, Config{Self: site.Node{Role: site.Readout}, Calls: timing.CallsFor(3, 2*time.Second), Buffer: 2 * time.Second, Buffers: &restarted{}}, State{})
+		f.Obey(orders)
+		for step := range 100 {
+			now = now.Add(StepEvery)
+			if f.Step(now); step == 0 || stillCalled {
+				f.Answer(now, call)
+			}
+		}
+		f.TurnedAway(now)
+		if _, offers := f.StopOf(now, 1); offers != stillCalled || f.Ousted() == stillCalled {
+			t.Errorf("the dispatcher still calls: %v; it offers the fill: %v; it is ousted: %v", stillCalled, offers, f.Ousted())
 		}
 	}
 }

@@ -27,10 +27,20 @@ const (
 // Listen takes data links on addr. Accept yields a *net.TCPConn whose peer has
 // proved that it holds key, and fails only once the listener is closed.
 func Listen(addr string, key []byte) (net.Listener, error) {
+	return ListenUnless(addr, key, func() bool { return false })
+}
+
+// ListenUnless is like Listen, but hangs up before the handshake while shut returns true. The caller's dial then fails.
+func ListenUnless(addr string, key []byte, shut func() bool) (net.Listener, error) {
 	if len(key) == 0 {
 		return nil, errNoKey
 	}
-	return listen(addr, forData(tune), func(conn net.Conn) (net.Conn, error) { return conn, answer(conn, key, newHello()) })
+	return listen(addr, forData(tune), func(conn net.Conn) (net.Conn, error) {
+		if shut() {
+			return nil, context.Canceled
+		}
+		return conn, answer(conn, key, newHello())
+	})
 }
 
 // ListenTLS takes TLS connections on addr. Accept yields a *tls.Conn whose

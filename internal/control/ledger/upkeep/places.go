@@ -10,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // MoveReadout gives a readout's place to a machine on an operator's word.
@@ -34,9 +35,18 @@ func (pr *Presence) MoveReadout(who string, to site.Node, now time.Time) error {
 func (pr *Presence) LendPlace(spare site.Node, now time.Time) {
 	pr.Now = now
 	m := pr.members.ByName[spare.Name()]
+	before := m.Place
 	pr.givePlace("readout", m, spare)
-	m.Place.BorrowedAt = now.UTC()
+	m.Place.MarkBorrowed(now, before)
 	pr.members.Save(m)
+}
+
+// NoteStandby records that a spare stands by for a readout.
+func (pr *Presence) NoteStandby(spare site.Node, now time.Time) {
+	pr.Now = now
+	if m := pr.members.ByName[spare.Name()]; pr.SiteVersion() >= siteversion.Fourth && m.Place.NoteStandby(spare) {
+		pr.members.Save(m)
+	}
 }
 
 // ConfirmPlace records that the spare which has borrowed a readout's place has the boards, and so keeps the place.

@@ -221,6 +221,22 @@ func (ix *Index) Oldest() (Oldest, bool) {
 	return Oldest{id, b.timeOf(id), b.Fill()}, true
 }
 
+// Backlog is the beam time from the oldest unreleased event, in memory or spilled, to the newest mark.
+func (ix *Index) Backlog() time.Duration {
+	if len(ix.batches) == 0 {
+		return 0
+	}
+	first := ix.batches[0]
+	oldest := ix.firstWanted(first)
+	if first.LastNs != 0 || !first.Spilled() {
+		return time.Duration(ix.Furthest().Head.BeamNs - first.timeOf(oldest))
+	}
+	// The spill that a restart found has no times, so the marks stand in for them. Those may be lost, hence the least value.
+	marks := ix.Furthest()
+	after, _ := slices.BinarySearch(marks.Boundaries, oldest+1)
+	return max(time.Duration(marks.Head.BeamNs)-time.Duration(max(after-1, 0))*marks.Block, ix.Depth)
+}
+
 // HoldsBefore reports whether the first batch, in memory or spilled, is wholly from before a beam time.
 func (ix *Index) HoldsBefore(beamNs int64) bool {
 	return len(ix.batches) > 0 && ix.batches[0].LastNs < beamNs
