@@ -232,6 +232,9 @@ func TestASilentHolderIsWaitedForOnlyWhileThatMaySaveItsSpill(t *testing.T) {
 
 func TestASpareThatStoodByOnlyBorrowsThePlaceAfterAPowerCut(t *testing.T) {
 	d := newDoor(t)
+	for _, store := range d.site.Of(site.Store) { // a ledger has a site version only once the stores have answered
+		must(d.lg.StoreSync(nodeapi.StoreSync{Node: store}, d.now))
+	}
 	old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0]}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true}
 	spare.Node.Host = "spare"
 	d.knock(time.Second, old, spare)
@@ -239,6 +242,7 @@ func TestASpareThatStoodByOnlyBorrowsThePlaceAfterAPowerCut(t *testing.T) {
 	d.now = d.now.Add(time.Hour)
 	d.lg, d.roster = must(ledger.Open(ledger.Config{Nodes: d.site.Nodes}, stored, d.now)), newRoster(len(d.site.Nodes), d.now)
 	old.Boot, spare.Boot, spare.Refused = 1, 1, false
+	d.knock(6*time.Second, &nodeapi.Heartbeat{Node: d.site.Of(site.Farm)[0], Unreached: []int{0}})
 	if first, then := d.knock(5*time.Second, spare), d.knock(time.Second, spare, old); first != "spare" || then != old.Node.Host {
 		t.Errorf("the readout is at %s once the spare has booted, and at %s once its own machine has", first, then)
 	}
