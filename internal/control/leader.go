@@ -22,6 +22,7 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -114,6 +115,11 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	if recovered != nil {
 		s.leader.Store(nil)
 		cancel()
+		var from siteversion.Version
+		l.apply(func(lg *ledger.Ledger, _ time.Time) { from = lg.RecoveredFromVersion() })
+		if err := s.earlier.checkStopped(leading, from); err != nil {
+			return err
+		}
 		s.log.Info("storing the ledger that was recovered", "records", len(recovered))
 		_, err = rewrite(leading, store, func(stored map[string][]byte) ([]ledger.Batch, error) { return ledger.Replace(stored, recovered), nil })
 	}

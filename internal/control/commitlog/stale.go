@@ -25,6 +25,19 @@ type Witness struct {
 	StillBlank bool
 }
 
+func (w Witness) blank() bool { return w.Mirror.Mark.Era == 0 && w.Mirror.Copy.Era == 0 }
+
+// vouchingRacks counts the racks with a store that the ledger counted on to the last, and that knows of no later commit.
+func vouchingRacks(witnesses []Witness) int {
+	racks := map[int]bool{}
+	for _, w := range witnesses {
+		if w.Present && w.Answered && !w.RecordedSilent && !w.blank() {
+			racks[w.Rack] = true
+		}
+	}
+	return len(racks)
+}
+
 // Unheard lists the stores that must answer before the ledger counts as current. If it cannot be ruled out that a later
 // safe commit was made, it also lists the blank stores, which may have had that commit: those that answer with no trace
 // of a ledger, and those that have just been written off. Waiting for them would not help.
@@ -35,11 +48,13 @@ type Witness struct {
 // all stores must answer, because a new site looks just like a used one whose only mirror is silent.
 //
 // An entry of the site file at which no store has ever run counts as one that is recorded as silent. If a store answers
-// there with a blank disk, that disk is new and not lost.
+// there with a blank disk, that disk is new and not lost, provided that two racks vouch for the ledger. Otherwise the
+// ledger may be a backup from before that store's first start.
 //
 // A mirror may be of any age, so for a ledger that comes from one, no record of silence excuses a store.
 func (l *Log) Unheard(witnesses []Witness, fromMirror bool) (missing, blank []int) {
 	doubtful, restarted, mayCall := map[int]bool{}, false, false
+	vouched := vouchingRacks(witnesses) >= 2
 	for _, w := range witnesses {
 		unused := w.NeverCalled && l.At.Era != 0 && !l.New && !fromMirror
 		switch {
@@ -48,7 +63,7 @@ func (l *Log) Unheard(witnesses []Witness, fromMirror bool) (missing, blank []in
 		case w.WrittenOff || w.Emptied:
 		case w.Answered:
 			restarted = restarted || w.Restarted
-			if w.Mirror.Mark.Era == 0 && w.Mirror.Copy.Era == 0 && !w.StillBlank && !unused && (l.At.Era != 0 || l.New) {
+			if w.blank() && !w.StillBlank && (!unused || !vouched) && (l.At.Era != 0 || l.New) {
 				blank, doubtful[w.Rack] = append(blank, w.Store), true
 			}
 		case unused && !w.Live:

@@ -103,3 +103,30 @@ func TestCommitsThatMayBeLostAreAnnouncedUntilAnOperatorHasChecked(t *testing.T)
 		r.must(r.EndRecoveryHold("op", r.clock))
 	}
 }
+
+// The backup knows neither the new store nor the commits that only it and the late rack had.
+func TestABlankNewStoreIsExcusedOnlyIfTwoRacksVouchForTheLedger(t *testing.T) {
+	r := newRig(t, 2)
+	r.pass(5 * time.Second)
+	r.silence(1, 2, 4, 5)
+	backup := r.backup()
+	r.addToSiteFile(1)
+	r.elect()
+	r.pass(15 * time.Second)
+	r.mask(1, true)
+	r.pass(5 * time.Second)
+	for _, d := range r.disks {
+		d.restart()
+		d.silent = d.node.Rack == 0
+	}
+	r.disks[6].wipe()
+	r.restore(backup)
+	if r.pass(time.Minute); r.commits.Current() {
+		t.Fatal("control goes on from the backup")
+	}
+	r.disks[0].silent, r.disks[3].silent = false, false
+	r.pass(5 * time.Second)
+	if r.recover(); r.Orders().Masked.Empty() {
+		t.Error("the mask is lost")
+	}
+}

@@ -61,6 +61,8 @@ type recovery struct {
 	awaited []string
 	failure error
 	records map[string][]byte // the recovered records, which are to replace the stored ones
+	// storedAt is the site version that the recovered records had, before this program raised it.
+	storedAt siteversion.Version
 
 	returned   map[*tracker.Store]*returnedMirror // foundruns.go
 	lastReturn time.Time
@@ -136,6 +138,9 @@ func (r *recovery) describe() userapi.Recovery {
 func (r *recovery) Recovered() map[string][]byte {
 	return r.records
 }
+
+// RecoveredFromVersion is the site version of the mirror that Recovered comes from.
+func (l *Ledger) RecoveredFromVersion() siteversion.Version { return l.recovery.storedAt }
 
 // ownReports returns the stores' reports, leaving out the stores that belong to another ledger than most do.
 func (r *recovery) ownReports() map[int]roster.StoreReport {
@@ -343,7 +348,7 @@ func (r *recovery) conclude(reports map[int]roster.StoreReport) {
 		found.history.OweSkip()
 	}
 	puts, deletes := found.Changes()
-	r.records = records
+	r.records, r.storedAt = records, StoredSiteVersion(records)
 	Batch{puts, deletes}.Apply(r.records)
 }
 

@@ -192,3 +192,19 @@ func TestALedgerOfAnOutgrownVersionIsRaisedAsItOpens(t *testing.T) {
 		r.wantComplete(1, 1)
 	}
 }
+
+func TestARecoverySaysFromWhichVersionItWouldRaiseTheSite(t *testing.T) {
+	r := newRig(t, 2)
+	r.txn.Head.SiteVersion = siteversion.Second
+	r.txn.SaveHead()
+	r.pass(5 * time.Second)
+	r.restore(nil)
+	for tries := 0; r.Recovered() == nil && tries < 100; tries++ {
+		_, err := r.Recover("op", userapi.Recover{}, r.clock)
+		r.must(err)
+		r.pass(TickPeriod)
+	}
+	if from, to := r.RecoveredFromVersion(), StoredSiteVersion(r.Recovered()); from != siteversion.Second || to != thisProgram.Oldest {
+		t.Errorf("it goes from version %d to %d", from, to)
+	}
+}
