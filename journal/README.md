@@ -244,23 +244,28 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-fill-stops-a-live-run.md](bugs/a-fill-stops-a-live-run.md): A fill on one machine of a live site stopped its run.
 - [a-flipped-bit-in-a-transfers-manifest.md](bugs/a-flipped-bit-in-a-transfers-manifest.md): One flipped bit in a transfer's manifest gave wrong answers.
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
+- [a-follower-gave-up-on-a-payload.md](bugs/a-follower-gave-up-on-a-payload.md): A follower gave up on a payload in an outage.
 - [a-forced-stop-ended-readouts-apart.md](bugs/a-forced-stop-ended-readouts-apart.md): A forced stop ended the readouts at different IDs.
 - [a-former-holder-revived-a-fill.md](bugs/a-former-holder-revived-a-fill.md): A former holder revived a fill that had ended.
 - [a-large-event-brought-advice-to-add-nodes.md](bugs/a-large-event-brought-advice-to-add-nodes.md): An event that was too large brought advice to add nodes.
 - [a-long-block-hid-lost-samples.md](bugs/a-long-block-hid-lost-samples.md): A long block hid lost samples.
+- [a-masked-readout-was-ok-to-stop-too-soon.md](bugs/a-masked-readout-was-ok-to-stop-too-soon.md): A masked readout was ok to stop too soon.
 - [a-mostly-dead-detector-was-good.md](bugs/a-mostly-dead-detector-was-good.md): A mostly dead detector was good.
 - [a-move-emptied-summaries.md](bugs/a-move-emptied-summaries.md): A move emptied summaries without `--force`.
 - [a-move-was-tried-with-the-wrong-payload.md](bugs/a-move-was-tried-with-the-wrong-payload.md): A move was tried with the wrong payload.
 - [a-new-store-counted-as-a-lost-disk.md](bugs/a-new-store-counted-as-a-lost-disk.md): A new store counted as a lost disk.
 - [a-place-left-its-backlog.md](bugs/a-place-left-its-backlog.md): A readout's place left a backlog in its spill.
 - [a-race-in-etcd.md](bugs/a-race-in-etcd.md): A harmless data race inside etcd failed a test.
+- [a-recovery-raised-a-running-site.md](bugs/a-recovery-raised-a-running-site.md): A recovery raised a running site of an outgrown version.
 - [a-removed-rule-still-deleted-freed-events.md](bugs/a-removed-rule-still-deleted-freed-events.md): A lifecycle rule that had been removed still deleted freed events.
 - [a-repeated-put-took-a-name-back.md](bugs/a-repeated-put-took-a-name-back.md): A repeated `release put` took a name back.
 - [a-replaced-dispatchers-level-stayed.md](bugs/a-replaced-dispatchers-level-stayed.md): A replaced dispatcher's prescale level stayed for ever.
 - [a-restart-spoiled-the-old-spill.md](bugs/a-restart-spoiled-the-old-spill.md): A readout's short absence made events incomplete that all readouts had spilled.
+- [a-retirement-took-the-beams-room.md](bugs/a-retirement-took-the-beams-room.md): A retirement took the room that the beam needed.
 - [a-revised-block-was-good-unchecked.md](bugs/a-revised-block-was-good-unchecked.md): A revised block was good without a check.
 - [a-rule-in-another-dialect.md](bugs/a-rule-in-another-dialect.md): A lifecycle rule that was not understood passed for none.
 - [a-short-farm-masked-a-sick-board-late.md](bugs/a-short-farm-masked-a-sick-board-late.md): A short farm masked a sick board late, and its stop seemed to hang.
+- [a-stage-one-payload-was-confirmed-too-late.md](bugs/a-stage-one-payload-was-confirmed-too-late.md): A payload of stage one was confirmed for blocks that had been taken.
 - [a-standby-spare-booted-first.md](bugs/a-standby-spare-booted-first.md): An uncabled spare that booted first kept the place.
 - [a-stopped-site-did-not-open.md](bugs/a-stopped-site-did-not-open.md): A stopped site that was more than one site version behind did not open.
 - [a-stray-archive-unfiled-volumes-for-ever.md](bugs/a-stray-archive-unfiled-volumes-for-ever.md): A leftover archive was never deleted, and made the ledger write manifests without end.
@@ -268,6 +273,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-stuck-board-passed-on-a-wide-farm.md](bugs/a-stuck-board-passed-on-a-wide-farm.md): A stuck board passed on a wide farm.
 - [a-successor-never-tried-whole-events.md](bugs/a-successor-never-tried-whole-events.md): A successor could stay at the top prescale level on a sound site.
 - [a-run-cut-short-showed-no-loss.md](bugs/a-run-cut-short-showed-no-loss.md): A run that ended without its feeders showed a live time of 100%.
+- [a-test-counted-the-schedulers-luck.md](bugs/a-test-counted-the-schedulers-luck.md): A test of the readout's turns counted the scheduler's luck.
+- [a-tests-copy-of-a-running-member.md](bugs/a-tests-copy-of-a-running-member.md): A test copied the folder of a member that was still running.
 - [an-old-folder-took-data-while-control-was-down.md](bugs/an-old-folder-took-data-while-control-was-down.md): An old folder under a mount point took data while control was down.
 - [an-old-release-came-back.md](bugs/an-old-release-came-back.md): Returning feeders did not fill the dead time at a run's end.
 - [an-unrelated-mount-stopped-the-stores.md](bugs/an-unrelated-mount-stopped-the-stores.md): An unrelated line in the table of mounts or in `/etc/fstab` made stores refuse their disks.
@@ -392,6 +399,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [control-and-a-disk-that-fills-at-once.md](bugs/control-and-a-disk-that-fills-at-once.md): Control and a disk that fills at once.
 - [control-and-readouts-disagree-on-the-boards.md](bugs/control-and-readouts-disagree-on-the-boards.md): Control and the readouts disagreed on the boards, or on the release.
 - [control-runs-out-of-disk-or-descriptors.md](bugs/control-runs-out-of-disk-or-descriptors.md): Control exited when it ran out of disk or descriptors.
+- [control-seemed-damaged-after-a-power-cut.md](bugs/control-seemed-damaged-after-a-power-cut.md): All control nodes seemed damaged after a power cut.
 - [dead-stores-held-up-later-fills.md](bugs/dead-stores-held-up-later-fills.md): Stores that had died long ago held up every later fill.
 - [dead-time-overtaken-by-a-late-result.md](bugs/dead-time-overtaken-by-a-late-result.md): The simulation reported a released event as lost, and was wrong.
 - [destroyed-stays-destroyed.md](bugs/destroyed-stays-destroyed.md): What was written off stayed destroyed.
@@ -489,6 +497,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [two-menus-and-no-node-for-both.md](bugs/two-menus-and-no-node-for-both.md): A segment with two menus waited for ever if no one node could run both.
 - [two-misleading-columns.md](bugs/two-misleading-columns.md): Two exported columns misled.
 - [two-nodes-share-a-number.md](bugs/two-nodes-share-a-number.md): Two nodes shared a number.
+- [two-repeats-of-calls-went-wrong.md](bugs/two-repeats-of-calls-went-wrong.md): Two repeats of calls went wrong.
+- [two-streams-counted-an-event-twice.md](bugs/two-streams-counted-an-event-twice.md): Two streams in one folder counted an event twice.
 - [two-transfers-both-free-a-run.md](bugs/two-transfers-both-free-a-run.md): Two transfers both reported that they had freed a run.
 - [two-wrong-records-of-menus.md](bugs/two-wrong-records-of-menus.md): Two wrong records of menus.
 - [units-after-a-shorter-file.md](bugs/units-after-a-shorter-file.md): Units did not start again after an entry was taken out of the site file.
