@@ -28,6 +28,12 @@ A start waits 2 s, for a feeder that is just connecting, and up to a minute for 
 
 **We blamed the rule for 22,000 dead events** on a site with no spill. The test's driver had a ring of 64 MiB, and had dropped them itself. With a larger ring, all 15,500 events of a shorter outage were whole, though the feeders returned 10 s apart and no readout could hold its backlog.
 
+**A new check of the simulation was too strict.** It failed any readout that ended a fill with no feeder and no order. In one of 6,000 new schedules, an earlier process had been fed past the stop, which is the feeders' own word.
+
+## Scripts that the rule outdates
+
+`ledger/cases.py power-then-stop` and `outage-wiped-then-stop` give `run stop --drain` with the boards off, which now waits. Both pass with `--force` added to that command. `histograms_count_a_tail_in_the_stopped_run.py` cannot make its case, since returning feeders no longer make a tail.
+
 ## What it costs
 
 - The last blocks stay open until the feeders return or the next fill starts, where they closed after 30 s. `run stop --drain` waits for as long.

@@ -169,7 +169,8 @@ func (b *boards) noteEnd(end buffer.Head) {
 	block := uint64(b.headNs / blockNs)
 	b.logf("ends run %d at %+v", number, end)
 	_, endedBefore := b.buffer.Resumed()
-	if b.fill.External && !b.joined && !endedBefore && !b.fill.Forced && !b.fill.Abandoned {
+	fedToStop := endedBefore || b.fill.StopBlock != 0 && block >= b.fill.StopBlock // perhaps in an earlier process
+	if b.fill.External && !b.joined && !fedToStop && !b.fill.Forced && !b.fill.Abandoned {
 		b.failf("early stop: %s ends run %d with no feeder, and with no order to do without one", b.node.Name(), number)
 	}
 	switch {
