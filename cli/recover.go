@@ -108,10 +108,10 @@ func describeRecovery(after userapi.Recovery) string {
 	switch {
 	case after.Recovered:
 		return "the ledger is recovered, with " + runs
-	case after.MayHaveLost:
-		return "Nothing more can be recovered: the ledger is as new as any that the stores have, with " + runs
 	case after.Last.Seq > 0:
 		return fmt.Sprintf("Nothing to do: the ledger is current, with %s; %s recovered it at %s", runs, after.Last.Who, after.Last.Time.Local().Format(time.DateTime))
+	case after.MayHaveLost:
+		return "Nothing more can be recovered: the ledger is as new as any that the stores have, with " + runs
 	}
 	return "Nothing to do: the ledger is current, with " + runs + "; nothing was to be recovered"
 }
