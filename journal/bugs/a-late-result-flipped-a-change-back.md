@@ -101,3 +101,13 @@ Builders are not sent a menu that has no block. The orders grow by one entry for
 - A new switch dropped all changes before the one that was due at the first open block, although that one might be late. A change now goes only once a closed block has shown a later one.
 
 The narrow excuse is back. Other changes had shifted seed 220 by then, so that it passed anyway. `TestASuccessorKeepsToAMenuThatWasTakenBackLate` is what guards the fix.
+
+## A postponement that overruled a kept slice
+
+**Found by** a full run of CI, at seed 44 of `a-late-menu-ignores-kept-slices`, after changes to the planner had shifted that seed's timing.
+
+The first dispatcher had control postpone a menu from block 2 to block 3, and died. No readout had saved its word. The second still had the old orders, began the menu at block 2, and was replaced after 90 ms. The third had the new orders. It was handed the second's slices of block 2, but fitted a change only to slices from its postponed place on, so it gave the rest of the block the old menu.
+
+**Fix.** A slice that no change which is due explains is taken for one that was first ordered by then (`fitChanges`). The script and its excuse are unchanged. The test is `TestAKeptSliceBeginsAChangeBeforeThePlaceToWhichTheOrdersHavePostponedIt`, and the fix costs nothing.
+
+We did not let a readout's word overrule the postponement too. That word may come from an earlier dispatcher than control's, whereas a slice that was built is a fact.

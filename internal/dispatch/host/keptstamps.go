@@ -66,7 +66,8 @@ type numberedStep[T comparable] struct {
 }
 
 // fitChanges places changes so that some positions have a value. The first change holds from the start. Several may have
-// that value, and it is taken for the next of them that was due, or else for the last that has begun.
+// that value, and it is taken for the next of them that was due, or else for the last that has begun. If none was due, it is
+// taken for one that control has postponed, since the slice's dispatcher may have had the earlier orders.
 func fitChanges[T comparable](all missedChanges, changes []numberedStep[T], positions ids.Range, value T) {
 	placed := 0 // the change that is now placed at the first position
 	for placed+1 < len(changes) && all[changes[placed+1].number].begins <= positions.First {
@@ -74,6 +75,9 @@ func fitChanges[T comparable](all missedChanges, changes []numberedStep[T], posi
 	}
 	shown := -1
 	for i, change := range changes {
+		if shown < 0 {
+			change.from = all[change.number].order.from
+		}
 		if change.value == value && (i == 0 || change.from <= positions.First) && shown < placed {
 			shown = i
 		}
