@@ -210,8 +210,8 @@ func (c *connection) take(kind uint32, body *bytes.Buffer) error {
 				if c.hear(c.streams[at].Run, status); status.Ended == board.Over {
 					c.streams = slices.Delete(c.streams, at, at+1)
 				}
-			} else if status.Ended == board.Over {
-				c.forget(func(r *Run) bool { return uint64(r.Number) == number && slices.Contains(c.held, r) })
+			} else if at := slices.IndexFunc(c.held, func(r *Run) bool { return uint64(r.Number) == number }); at >= 0 && status.Ended == board.Over {
+				c.hearFinished(c.held[at], status.TakenID)
 			}
 		})
 		return nil

@@ -15,7 +15,8 @@ import (
 )
 
 // ErrLastRun is what the function that takes a run returns to end both the run and Serve, as the player of a recording
-// would. Serve then waits for the events' results for as long as its context lasts, and returns nil.
+// would. Serve then waits for the events' results for as long as its context lasts. It returns nil, unless the site has
+// finished the run without some of them.
 var ErrLastRun = errors.New("feeder: this was the last run")
 
 // ErrUndelivered means that Serve has returned before the readout had confirmed all events, or before a run's end was sent.
@@ -31,6 +32,16 @@ type remainder struct {
 	takenID     uint64
 	// unended means that the run's end has not been confirmed. It never is while other feeders of the readout go on.
 	unended, endSent bool
+}
+
+// hearFinished takes the word that the site has finished a run while there was no connection, with the events below takenID.
+// If the program had written more and never heard of the run's end, those are lost.
+func (f *feeder) hearFinished(r *Run, takenID uint64) {
+	first := max(takenID, r.status.ReleasedBelow)
+	if slices.Contains(f.runs, r) && r.written && r.status.Ended == 0 && len(r.boundaries) > 0 && r.eventNs >= 0 && first < r.newest.id {
+		f.missed = []remainder{{run: r, unconfirmed: ids.Range{First: max(first, r.boundaries[0]), End: r.newest.id}, takenID: takenID, endSent: true}}
+	}
+	f.forget(func(other *Run) bool { return other == r })
 }
 
 // leavesRun reports whether a run goes on without this program.
@@ -86,7 +97,9 @@ func (f *feeder) deliver(ctx context.Context) error {
 	for before := []remainder(nil); ; {
 		left, changed := f.remainders(leavesRun)
 		if len(left) == 0 {
-			return nil
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			return undelivered(f.missed)
 		} else if !slices.Equal(left, before) {
 			before = left
 			patience.Reset(deliveryPatience)

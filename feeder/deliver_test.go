@@ -158,15 +158,19 @@ func TestALastRunIsSentAgainToAReadoutThatWasLongAway(t *testing.T) {
 }
 
 func TestServeReturnsIfItsLastRunWasFinishedWhileTheReadoutWasAway(t *testing.T) {
-	withPlayer(t, func(*Run, func()) error { return ErrLastRun }, func(p *player) {
-		p.HangUp()
-		time.Sleep(time.Minute)
-		p.Tell(2, board.Status{Ended: board.Over})
-		p.wantServing()
-		if named := p.Got().Joins; len(named) != 1 || named[0].Fill != 3 {
-			t.Errorf("the feeder has named %+v", named)
-		}
-		p.Tell(3, board.Status{Ended: board.Over})
-		p.wantServedAtOnce(nil)
-	})
+	for taken, want := range map[uint64]error{108: nil, 104: ErrUndelivered, 0: ErrUndelivered} {
+		withPlayer(t, func(*Run, func()) error { return ErrLastRun }, func(p *player) {
+			p.HangUp()
+			time.Sleep(time.Minute)
+			p.Tell(2, board.Status{Ended: board.Over})
+			p.wantServing()
+			if named := p.Got().Joins; len(named) != 1 || named[0].Fill != 3 {
+				t.Errorf("the feeder has named %+v", named)
+			}
+			p.Tell(3, board.Status{TakenID: taken, ReleasedBelow: taken, Ended: board.Over})
+			if told, err := time.Now(), <-p.served; !errors.Is(err, want) || time.Since(told) > 0 {
+				t.Errorf("with the events below %d taken, Serve returns %v after %v", taken, err, time.Since(told))
+			}
+		})
+	}
 }

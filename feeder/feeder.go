@@ -135,6 +135,8 @@ type feeder struct {
 	changed  chan struct{}
 	// kept lists the packets in the ring. It is used only over TCP, where this process frees them itself.
 	kept []packet
+	// missed is what the newest run had left, if the site finished it while there was no connection.
+	missed []remainder
 	// serial counts the packets, which take the lanes in turn. Only the writer uses it.
 	serial uint64
 }
@@ -244,7 +246,7 @@ func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, na
 			r.lengthNs = min(r.lengthNs, max(int64(next.began.Sub(r.began)), 0))
 			r.stopIfLongEnough()
 		}
-		at, f.runs = len(f.runs), append(f.runs, next)
+		at, f.runs, f.missed = len(f.runs), append(f.runs, next), nil
 	}
 	welcomed := f.runs[at]
 	f.forget(func(r *Run) bool { return r.order < welcomed.order && !slices.Contains(named, r) })

@@ -73,6 +73,7 @@ struct kestrel_run {
   int64_t joined_ns;       // the beam time of this process's first welcome
   bool welcomed, join_due; // the readout has yet to hear of joined_ns
   bool ends, end_sent;     // the run is to end at its newest mark
+  bool missed;             // the site has finished it without some marked events, while there was no connection
   uint64_t ended, released_below, head_id; // as in the newest status
 };
 
@@ -414,6 +415,7 @@ static inline int64_t kestrel_began(const struct kestrel_feeder *f, const struct
 }
 
 static inline void kestrel_take_status(struct kestrel_run *r, const struct kestrel_status *s) {
+  r->missed |= !r->welcomed && !r->ended && s->ended == KESTREL_OVER && r->event_ns >= 0 && r->marked_id > s->taken_id && r->marked_id > r->released_below;
   r->ended = s->ended, r->released_below = s->released_below, r->head_id = s->taken_id;
 }
 
@@ -505,7 +507,8 @@ static inline uint64_t kestrel_unconfirmed(const struct kestrel_run *r, bool tak
 // kestrel_finish marks all that is written, and waits until those events have their results on two stores, since the ring ends with
 // the program. If end_run is set, the run ends there. Otherwise another process is to go on with it, so this one waits only until the
 // readout has taken the events.
-// It returns false, and says why on standard error, if events are left with which the readout has made no progress for patience_s.
+// It returns false, and says why on standard error, if events are left with which the readout has made no progress for patience_s,
+// or if the site has finished the run without them.
 static inline bool kestrel_finish(struct kestrel_feeder *f, bool end_run) {
   struct kestrel_run *on = kestrel_run(f);
   if (on) {
@@ -519,6 +522,7 @@ static inline bool kestrel_finish(struct kestrel_feeder *f, bool end_run) {
   for (int64_t moved = 0;; kestrel_wait(f, 4)) {
     uint64_t left = 0;
     for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) left += kestrel_unconfirmed(r, on && !end_run) + (r->ends && !r->end_sent && !r->ended);
+    if (left == 0 && on && f->run_count > 0 && f->runs[f->run_count - 1].missed) return fputs("the site has finished the run without the last events\n", stderr), false;
     if (left == 0) return true;
     if (left < least) least = left, moved = kestrel_clock(CLOCK_MONOTONIC);
     if (kestrel_clock(CLOCK_MONOTONIC) - moved >= f->patience_s * INT64_C(1000000000)) return fputs("the readout has not confirmed the last events\n", stderr), false;

@@ -51,7 +51,7 @@ func Run(ctx context.Context, env node.Env) error {
 	r.intake.boards.MasksOf = func(fill ids.Fill) []model.MaskChange {
 		return r.duty.state.Load().MasksOf(fill)
 	}
-	r.intake.boards.Finished = func(fill ids.Fill) bool { return r.duty.state.Load().Finished(fill) }
+	r.intake.boards.Finished = func(fill ids.Fill) (uint64, bool) { return r.duty.state.Load().Finished(fill) }
 	peers, err := link.Listen(env.Node.DataAddr(), env.Credentials.DataKey)
 	if err != nil {
 		return err

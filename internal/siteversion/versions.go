@@ -130,6 +130,8 @@ var Steps = []Step{
 			"proto/userapi": "A start, switch or move may bring histograms. An acknowledgement may call a change usual.",
 
 			"proto/wire": "Builders stand by for readouts too.",
+
+			"readout/follower": "A readout saves where it ended the fill that it has let go last. The previous program ignores that.",
 		},
 	},
 	// The next site version goes here.

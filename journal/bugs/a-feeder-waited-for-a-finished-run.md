@@ -14,6 +14,8 @@
 | The readout tells every new connection of the last finished run | Not built. A feeder that follows the manual waits for a welcome first, and need not expect a status |
 | **The feeder names the runs that it holds, and the readout answers for those that are finished** | Kept. It needs no new message, since `joined` is harmless to repeat, and an earlier readout ignores it for a run that it lacks |
 
+The first form of the answer said only that the run was over. The tester of a fill's end then forced a stop while the feeders were away, and `Serve` returned nil for 500 events that were in no run. So the readout now saves how far it took the last run that it let go, and both libraries fail if they had written more.
+
 **Tests.** `TestServeReturnsIfItsLastRunWasFinishedWhileTheReadoutWasAway`, `TestAFeederIsToldOfARunThatWasFinishedWhileItWasAway` and `TestAFillIsFinishedOnlyOnceItHasEndedAndIsNoLongerHeld`.
 
-**Cost.** One message of 32 bytes for each held run, when a feeder connects again.
+**Cost.** One message of 32 bytes for each held run, when a feeder connects again, and one more field in a readout's state file.

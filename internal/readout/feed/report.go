@@ -93,7 +93,7 @@ const mostUnwelcomed = 16
 
 // noteHeld takes the feeder's word that it holds a run. The session's lock must be held.
 func (f *session) noteHeld(run uint64) {
-	if fill := ids.Fill(run); uint64(fill) == run && !f.welcomed(fill) {
+	if fill := ids.Fill(run); uint64(fill) == run && f.Finished != nil && !f.welcomed(fill) {
 		f.unwelcomed = append(f.unwelcomed[max(len(f.unwelcomed)+1-mostUnwelcomed, 0):], fill)
 	}
 }
@@ -107,9 +107,9 @@ func (f *session) welcomed(fill ids.Fill) bool {
 func (f *session) appendFinished(out []byte) []byte {
 	f.unwelcomed = slices.DeleteFunc(f.unwelcomed, f.welcomed)
 	f.unwelcomed = slices.DeleteFunc(f.unwelcomed, func(fill ids.Fill) bool {
-		finished := f.Finished != nil && f.Finished(fill)
+		end, finished := f.Finished(fill)
 		if finished {
-			out = append(out, board.Encode(board.KindStatus, board.Status{Ended: board.Over}, uint64(fill))...)
+			out = append(out, board.Encode(board.KindStatus, board.Status{TakenID: end, ReleasedBelow: end, Ended: board.Over}, uint64(fill))...)
 		}
 		return finished
 	})

@@ -48,7 +48,7 @@ type fed struct {
 	kill      func()
 	stopOf    func(ids.Fill, int64) (uint64, bool) // of the next restart
 	markEvery time.Duration                        // likewise
-	finished  func(ids.Fill) bool
+	finished  func(ids.Fill) (uint64, bool)
 }
 
 func startFed(t testing.TB) *fed {

@@ -46,8 +46,9 @@ type Config struct {
 	MasksOf func(fill ids.Fill) []model.MaskChange
 	// BeamTime returns what a welcome says of a fill's present beam time. It may be nil.
 	BeamTime func(fill ids.Fill) time.Duration
-	// Finished reports whether nothing of a fill will be asked for again. It may be nil.
-	Finished func(fill ids.Fill) bool
+	// Finished reports whether nothing of a fill will be asked for again, and the ID below which the readout is known to have
+	// taken it. It may be nil.
+	Finished func(fill ids.Fill) (end uint64, finished bool)
 	// These are as in merge.Readout. They may be nil.
 	NoteOutage        func(fill ids.Fill, block uint64, lostIDs bool)
 	Barred            func(fill ids.Fill) bool

@@ -20,9 +20,13 @@ func (s *State) Leftovers() (fills []ids.Fill) {
 	return fills
 }
 
-// Finished reports whether the readout will never ask its feeders for a fill again.
-func (s *State) Finished(number ids.Fill) bool {
-	return s.Orders.Epoch().Over(number) && s.fill(number) == nil
+// Finished reports whether the readout will never ask its feeders for a fill again. If so, the IDs that it took lie below
+// end and have their results. That is 0 if it does not know.
+func (s *State) Finished(number ids.Fill) (end uint64, finished bool) {
+	if s.LastLetGo.Fill == number {
+		end = s.LastLetGo.End
+	}
+	return end, s.Orders.Epoch().Over(number) && s.fill(number) == nil
 }
 
 // settleLeftovers drops each leftover fill whose IDs all have results. For the others, it tells the feeders to stop at
@@ -39,6 +43,9 @@ func (f *Follower) settleLeftovers() {
 			}
 			f.makeRoom(number)
 			continue
+		}
+		if own, _ := f.Buffers.Progress(number, 0, 0); !slices.Contains(f.state.Orders.Lost, number) {
+			f.state.LastLetGo = letGo{number, own.NextID}
 		}
 		f.state.Fills = slices.DeleteFunc(slices.Clone(f.state.Fills), func(fill Fill) bool { return fill.Number == number })
 		f.edits++

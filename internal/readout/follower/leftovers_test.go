@@ -55,6 +55,8 @@ func TestACounterThatJumpedInTheLastBlockLeavesNothingToBuild(t *testing.T) {
 		f.Obey(model.Orders{Version: 2, Fill: &fill, Late: []model.LateFill{{OpenFill: model.OpenFill{Fill: fill}, Blocks: 1, End: 10, Released: 10, AtBoundary: atBoundary}}})
 		if state, _ := f.State(); (len(state.Fills) == 0) != atBoundary {
 			t.Errorf("the fill ended at a boundary: %v; the readout holds %+v", atBoundary, state.Fills)
+		} else if end, finished := state.Finished(2); finished != atBoundary || finished && end != 100 {
+			t.Errorf("the fill ended at a boundary: %v; it is finished: %v, at %d", atBoundary, finished, end)
 		}
 	}
 }
@@ -131,7 +133,7 @@ func TestWithNoSpillWhatAFeederHasBroughtHoldsUpTheNextFillsStart(t *testing.T) 
 func TestAFillIsFinishedOnlyOnceItHasEndedAndIsNoLongerHeld(t *testing.T) {
 	s := State{Orders: model.Orders{Fill: &model.Fill{Number: 3}, Open: []model.OpenFill{{Fill: model.Fill{Number: 3}}}}, Fills: []Fill{{Fill: model.Fill{Number: 2}}}}
 	for fill, want := range []bool{false, true, false, false, false} {
-		if s.Finished(ids.Fill(fill)) != want {
+		if _, finished := s.Finished(ids.Fill(fill)); finished != want {
 			t.Errorf("fill %d is finished: %t", fill, !want)
 		}
 	}

@@ -19,6 +19,14 @@ type State struct {
 	// Fills lists the fills that the readout holds, oldest first. Those that have already ended in the ledger come
 	// before those of Orders.Open.
 	Fills []Fill `json:"runs"`
+	// LastLetGo is the fill that the readout has let go last. An earlier program ignores it.
+	LastLetGo letGo `json:"last_let_go,omitzero"`
+}
+
+// letGo is a fill, and the end of the IDs that the readout took of it.
+type letGo struct {
+	Fill ids.Fill `json:"run"`
+	End  uint64   `json:"end"`
 }
 
 // Fill is a fill that a readout takes.
@@ -98,7 +106,7 @@ func (f *Follower) adopt(orders *model.Orders) {
 		}
 		fills = append(fills, fill)
 	}
-	f.state = State{Orders: *orders, Fills: fills}
+	f.state = State{Orders: *orders, Fills: fills, LastLetGo: f.state.LastLetGo}
 	f.edits++
 	for i, open := range orders.Open {
 		f.stopAt(open.Number, open.StopAt)
