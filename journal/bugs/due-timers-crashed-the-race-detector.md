@@ -16,7 +16,7 @@ None of these was seen to fail. They were found by reading.
 |---|---|
 | A mover that was crashed went on ending beside the schedule, and could remove a file that a fault had just listed | The schedule waits until the mover's goroutines have ended |
 | The ledger shared the sets of a report with the mover | Requests are copied, as replies were |
-| The checker judged requests to free that the ledger refused, such as a late one for a replaced archive. It also excused the loss of those blocks' events from the stores | It judges, and excuses, only the blocks that the ledger would free |
+| The checker judged requests to free that the ledger refused, such as a late one for a replaced archive. It also excused the loss of those blocks' events from the stores | It leaves out a refused block whose archive has been replaced, and excuses only the blocks that the ledger would free. A first form left out every refused block, which the tester of recovery found too weak |
 
 A seed still does not fix the order of what a mover does within one instant, so each run of the test plays somewhat different schedules.
 

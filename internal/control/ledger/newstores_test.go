@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // addToSiteFile gives the site one more store, which the next leader finds in its file.
@@ -128,5 +130,16 @@ func TestABlankNewStoreIsExcusedOnlyIfTwoRacksVouchForTheLedger(t *testing.T) {
 	r.pass(5 * time.Second)
 	if r.recover(); r.Orders().Masked.Empty() {
 		t.Error("the mask is lost")
+	}
+}
+
+func TestAStoreIsRecordedAsUnmarkedOnlyFromSiteVersionFourOn(t *testing.T) {
+	for _, version := range []siteversion.Version{siteversion.Third, siteversion.Fourth} {
+		r := newRig(t, 2)
+		r.txn.Head.SiteVersion = version
+		st := r.members.StoreAt(0)
+		if r.presence.NoteMirror(st, mirrorwire.Report{}); st.Unmarked != (version == siteversion.Fourth) {
+			t.Errorf("at site version %d, the record is %+v", version, st.NodeRecord)
+		}
 	}
 }

@@ -169,13 +169,14 @@ func (d *destinations) shown(blocks []model.Block) {
 	}
 }
 
-// askedToFree takes a mover's request. Each destination must have the stores' own bytes of each block that the ledger would
-// free. It refuses others, as it must a request that was held up until its archive had been replaced.
+// askedToFree takes a mover's request. Each destination must have the stores' own bytes of each block, unless the request
+// was held up until that archive had been replaced.
 func (d *destinations) askedToFree(l *ledger.Ledger, request userapi.Free, now time.Time) {
 	for _, number := range slices.Sorted(maps.Keys(request.Blocks)) {
 		freed, alone := request.Blocks[number], request
 		alone.Blocks = map[uint64]model.Freed{number: freed}
-		if _, refusal := l.CheckFree(alone, now); refusal != nil {
+		_, refusal := l.CheckFree(alone, now)
+		if refusal != nil && isReplaced(l, request.Run, number, freed) {
 			continue
 		}
 		name := destination.FileName(freed.Segment)
@@ -187,12 +188,25 @@ func (d *destinations) askedToFree(l *ledger.Ledger, request userapi.Free, now t
 		if freed.SHA256 != checksumOf(d.archive(name)) {
 			d.failf("wrong checksum: block %d of run %d is freed with %s", number, request.Run, freed.SHA256)
 		}
+		if refusal != nil {
+			continue
+		}
 		for _, p := range d.checker.segments[freed.Segment].content {
 			for _, e := range p.Events {
 				d.checker.event(p.Sheet.Fill, e.ID).transferred = true
 			}
 		}
 	}
+}
+
+// isReplaced reports whether a block's saved events are now in another archive than the one that a mover has copied.
+func isReplaced(l *ledger.Ledger, run ids.Run, block uint64, freed model.Freed) bool {
+	page, err := l.Blocks(userapi.BlockQuery{Run: run, From: block, Limit: 1, Sources: true})
+	if err != nil || len(page.Blocks) == 0 {
+		return false
+	}
+	b := page.Blocks[0]
+	return b.Freed == nil && (b.Archive == nil || b.Archive.Segment != freed.Segment) || b.Freed != nil && b.Freed.Segment != freed.Segment
 }
 
 // unfinished says what the movers have yet to do. In the end every complete block is freed, and its only copy is whole.
