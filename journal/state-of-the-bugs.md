@@ -4,7 +4,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 
 - *Fixed* means that the test passes now. The linked entry has any further tests, and says what was rerun on real processes.
 - *Fixed in part* means that a narrower case has an open line of its own.
-- *Open* means that the bug was still there at `e605018`; [known issues](../docs/known-issues.md) has those that are open now. Its test, if it has one, is an expected failure.
+- *Open* means that the bug was still there at `e605018`; [known issues](../README.md#known-issues) has those that are open now. Its test, if it has one, is an expected failure.
 - *Incurable* means that the linked entry has a proof, which was checked in [one review](review-of-later-fixes.md) or [another](review-of-the-last-fixes.md).
 
 [The last checks](the-last-checks.md) says what was run on the final code.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -41,4 +42,18 @@ func TestTheStoresVouchOnlyForALogThatHasAllThatTheyKnow(t *testing.T) {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
+}
+
+// Two of the site file's five racks have been retired, and every store that is left vouches for the log.
+func TestOpenBugRacksThatHaveLeftKeepTheStoresFromVouching(t *testing.T) {
+	var stores []site.Node
+	var w witnesses
+	own, now := mirrorwire.Position{Era: 5, Seq: 9}, time.Now()
+	for i := range 5 {
+		stores = append(stores, site.Node{Role: site.Store, Index: i, Host: fmt.Sprint("host", i), Rack: i})
+	}
+	for _, store := range stores[:3] {
+		w.note(must(json.Marshal(nodeapi.StoreSync{Node: store, Mirror: mirrorwire.Report{Copy: own}})), now)
+	}
+	openbug.Expect(t, !w.vouchFor(own, stores, now), "racks that were retired or written off count as silent when control restarts without one of its nodes")
 }

@@ -8,7 +8,7 @@
 |---|---|---|
 | 12292 | [A restarted readout postponed a mask](../bugs/a-new-dispatcher-hastened-the-drops.md#a-restarted-readout-postponed-a-mask-past-the-drops) past dropped packets | Fixed |
 | 15004 | A tail passed over the number of a held run, so the hold went to the next run, as the manual says. The simulated shifter watched only the old number | The shifter now reads `run renumbered` in the history. No check has changed. A second reader agrees: the shifter follows only that line, so a hold that moves unannounced still fails the schedule |
-| 14832 | One rack was destroyed, and control's disks were wiped. A store in another rack had been up for under a second, and had no mark on its disk. The recovery took it for an emptied one, and held stage two | Open, among the [known issues](../../docs/known-issues.md). Its disk looks like one that was put back to its first second, so the hold was left as it is |
+| 14832 | One rack was destroyed, and control's disks were wiped. A store in another rack had been up for under a second, and had no mark on its disk. The recovery took it for an emptied one, and held stage two | Open, among the [known issues](../../README.md#known-issues). Its disk looks like one that was put back to its first second, so the hold was left as it is |
 
 The planted bug "a change of menu gives up on a stuck readout" now has a script, which cuts a readout off for 2 s. A first draft paused the readout for 1.2 s, and lost two events in one seed with no bug planted. That seed's farm was already a second behind, so the readout probably held over 2 s of events when it woke.
 

@@ -7,7 +7,7 @@ That comparison covered the README, the changelog and the pages on promises, ope
 
 The manual has since been shortened, and the pages that gave some details no longer do. Examples are the figures in P249, P260, P277, P280, P364, P404 and P456, and the cases in P281 and P346 to P348. **A promise that is no longer spelt out still counts.**
 
-[Promises and limits](../../docs/promises.md) and [its appendix](../../docs/multiple-faults.md) say where the manual promises less than the brief, and [the known issues](../../docs/known-issues.md) list the bugs.
+[Promises and limits](../../docs/promises.md) and [its appendix](../../docs/multiple-faults.md) say where the manual promises less than the brief, and [the known issues](../../README.md#known-issues) list the bugs.
 
 ## The brief
 

@@ -6,7 +6,7 @@ A tester who wrote none of it used two changes as a crew would: the readouts' [g
 
 **The status split a fill in two, and called both halves exact.** If a fill's tail opened after the next fill had started, it got a row of its own, at the top, as if it were the newest fill. A fill of 1,200 events was shown once with 640 and once with 560. The rows were made from neighbouring runs, and a tail's number can be above that of a later fill. `a3131479` sorts the runs by fill. Its test, `TestATailThatOpensAfterTheNextFillIsInItsOwnFillsRow`, failed before the fix, and the real case now gives one row of 1,200.
 
-**While control still has `e605018`, a forced stop does not end the wait that `run start` names.** With no spill, one feeder returned after a power cut and a stop. The new readout held up the start, and asked for a mask or a forced stop. The old control answered the latter with "Nothing to do", and the start was still refused 45 s later. A mask ended the wait at once. With a new control on site version 2, the forced stop worked. This is in the [known issues](../../docs/known-issues.md).
+**While control still has `e605018`, a forced stop does not end the wait that `run start` names.** With no spill, one feeder returned after a power cut and a stop. The new readout held up the start, and asked for a mask or a forced stop. The old control answered the latter with "Nothing to do", and the start was still refused 45 s later. A mask ended the wait at once. With a new control on site version 2, the forced stop worked. This is in the [known issues](../../README.md#known-issues).
 
 **`auto_mask` does not mask a feeder that dies just before a stop**, so the stop waits for a person. We first took that for a new wait, but `52283076` waited too, and made 201 events incomplete meanwhile. The new program lost none. [The manual](../../docs/automatic-masks.md#what-still-needs-a-person) now says so. During such a wait, `run start` says only that the run is stopping, while `run stop` and the alarms say more.
 

@@ -4,11 +4,11 @@ package openbug
 import "testing"
 
 // Expect ends a test that is expected to fail. It skips the test while the bug shows, and fails it once the bug is
-// gone, so that the mark and the entry in docs/known-issues.md come off with the fix.
+// gone, so that the mark and the entry in the README's known issues come off with the fix.
 func Expect(t testing.TB, shows bool, bug string) {
 	t.Helper()
 	if !shows {
-		t.Fatalf("this no longer shows, so assert the right outcome and take it out of docs/known-issues.md: %s", bug)
+		t.Fatalf("this no longer shows, so assert the right outcome and take it out of the README's known issues: %s", bug)
 	}
 	t.Skipf("expected failure: %s", bug)
 }
