@@ -47,3 +47,6 @@ Against false alarms, there are `TestABuilderThatLimpsOnlyBrieflyIsClearedBefore
 **What failed.** Hurrying after every slow attempt cost a busy readout 1.5% in the rig, lost events beside a slow readout, and gave a node at four times the usual 1.7% of the slices. So trials are hurried only after a glaring attempt, and only while the readouts and stores are under half busy.
 
 **Cost.** A node that begins to limp badly gets about five more trials. The log of a dispatcher on a crowded machine says `readout_slow` of its own node more often.
+
+**Repeats.** The case then passed 70 runs in a row, two sites at a time on four cores that also ran builds and other tests. The typical run took under 4 s. The slowest took 7.6 s and was not traced, and the next took 5.4 s.
+The new timing of trials also changed the simulation's schedules, and seed 44 of `a-late-menu-ignores-kept-slices` then failed.
