@@ -50,5 +50,5 @@ The records could not check scale, speed, overload prescales, clock steps, wrong
 
 The planner's tests that pass narrowly do not pass by chance. Two runs with `-short` executed every block of the planner, the dispatcher and the site's model equally often. Only the host's code for real sockets differed. Their draws are seeded, and none of the loops over maps that we read depends on the order. So such a test fails only after a change of the code.
 
-Eleven of the crew's cases ran once each on crowded cores. The nearest to their 10 s were `short farm` and `stalled stage two` at 7.0 s, `pause leader` at 6.4 s and `prescales` at 5.6 s.
+Twelve of the crew's cases ran once each on crowded cores. The nearest to their 10 s were `short farm` and `stalled stage two` at 7.0 s, `pause leader` at 6.4 s and `prescales` at 5.6 s.
 Eight unit tests with short limits on real time or unseeded draws passed 10 to 30 times each on crowded cores, under the race detector.
