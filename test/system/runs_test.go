@@ -183,7 +183,10 @@ func TestWhatAReadoutIsFedPastTheEndIsDecidedInALateRun(t *testing.T) {
 	delete(h.Programs, away.Name())
 	h.Run("node absent readout-1 --site site.yaml", 0)
 	feed(h.Scratch, h.Site, 0, 7)
-	h.Eventually("run 1 drained", func() bool { return h.Runs()[0].Drained })
+	h.Eventually("run 1 drained and checked", func() bool { // its payloads are empty, so nothing shows that its boards were live
+		run := h.Runs()[0]
+		return run.Drained && run.Flags.Unwatched.Covers(ids.Range{End: 2})
+	})
 	finished := h.Runs()[0]
 
 	others := slices.Collect(maps.Values(h.Programs))
