@@ -27,6 +27,7 @@ type Limits struct {
 	MostBytes  int64
 
 	samples sampleBudget
+	pace    tally.Pace
 }
 
 // Room is the memory in which a slice is built.
@@ -77,6 +78,7 @@ type Attempt struct {
 	sized    bool       // the first step has chosen those
 	witness  parcel.Set // the board that the first step fetches only for its beam times, if any
 	minority parcel.Set // the first step's boards, if the others could outvote them
+	spacing  uint64     // of its landmarks, once beam times have been fetched
 	last     lastBoards
 	stage    wire.Stage
 	since    time.Duration
@@ -277,7 +279,12 @@ func (a *Attempt) fetchRest() wire.Stage {
 }
 
 func (a *Attempt) fetchedEvents() tally.Slice {
-	return tally.Slice{First: a.Range.First, Boards: a.Boards(), Data: a.Job.Data, Offsets: a.Job.Offsets}
+	s := tally.Slice{First: a.Range.First, Boards: a.Boards(), Data: a.Job.Data, Offsets: a.Job.Offsets}
+	if a.spacing == 0 {
+		a.spacing = a.limits.pace.Spacing(a.Job.Fill, s)
+	}
+	s.Spacing = a.spacing
+	return s
 }
 
 func (a *Attempt) makeWhole(wanted ids.Set) wire.Stage {

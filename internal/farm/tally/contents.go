@@ -20,6 +20,8 @@ const (
 	// sampleEvery is the beam time between a node's samples, however fast a backlog is built. It bounds their cost: forty
 	// events of 120 KB are 5 MB to read for each second of beam.
 	sampleEvery = 25 * time.Millisecond
+	// longestSaved is the most beam time whose samples a node makes up for, if it had no events of that time.
+	longestSaved = 4 * time.Second
 	// farthest is the most beam time between two events that a node compares. A change vouches only for the time between its
 	// two events, so one across a longer time could hide a standstill.
 	farthest = 250 * time.Millisecond
@@ -38,6 +40,7 @@ type Contents struct {
 	boards []board
 	// taken remembers the latest stretches of beam that have their sample, since slices come in any order.
 	taken    [64]stretch
+	spent    ids.Set // the stretches whose samples have been taken, there or later
 	latest   time.Duration // the beam time of the last sample
 	evidence evidence
 }
@@ -78,8 +81,9 @@ type stretch struct {
 	expires time.Time
 }
 
-// Sample takes one event from each sampleEvery of a slice's beam time, unless the node has just sampled that stretch. Events are
-// drawn at random, so that a pattern in the IDs cannot hide a board's data.
+// Sample takes one event from each sampleEvery of a slice's beam time, unless the node has just sampled that stretch. It takes
+// one more for each stretch before the slice of which the node had no event, so that trains and backlogs get as many samples as an
+// even, live beam. Events are drawn at random, so that a pattern in the IDs cannot hide a board's data.
 func (c *Contents) Sample(metrics *telemetry.Set, now time.Time, sheet *parcel.Sheet, s Slice) {
 	events := s.Len()
 	if events == 0 {
@@ -88,14 +92,15 @@ func (c *Contents) Sample(metrics *telemetry.Set, now time.Time, sheet *parcel.S
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if len(c.boards) != s.Boards || sheet.Fill != c.fill {
-		c.fill, c.boards, c.taken, c.latest = sheet.Fill, make([]board, s.Boards), [64]stretch{}, -time.Hour
+		c.fill, c.boards, c.taken, c.spent, c.latest = sheet.Fill, make([]board, s.Boards), [64]stretch{}, nil, -time.Hour
 	}
 	first, last := s.ends()
-	windows, sampled := min(int(max(last-first, 0)/sampleEvery)+1, events), false
+	saved := c.spend(first, last)
+	windows, sampled := min(int(max(last-first, 0)/sampleEvery)+1+saved, events), false
 	for i := range windows {
 		from, to := i*events/windows, (i+1)*events/windows
 		at, landmark := s.time(from), s.landmarkIn(from, to)
-		if !c.take(sheet.Block, at, now) && (landmark < 0 || events == 1) {
+		if !c.take(sheet.Block, at, now) && saved == 0 && (landmark < 0 || events == 1) {
 			continue
 		}
 		if (at-c.latest).Abs() > farthest && to-from > 1 { // the slice itself then gives the earlier event of the comparison
@@ -109,6 +114,19 @@ func (c *Contents) Sample(metrics *telemetry.Set, now time.Time, sheet *parcel.S
 	if sampled {
 		c.search(s)
 	}
+}
+
+// spend returns the number of samples that are left over from the time before a slice, and notes that they are used.
+func (c *Contents) spend(first, last time.Duration) int {
+	const mostGaps = 64
+	number := func(at time.Duration) uint64 { return uint64(max(at, 0) / sampleEvery) }
+	before := ids.Range{First: number(first - longestSaved), End: number(first)}
+	saved := before.Len() - c.spent.Within(before).Len()
+	if len(c.spent) > mostGaps {
+		c.spent = nil
+	}
+	c.spent.Add(ids.Range{First: before.First, End: number(last) + 1})
+	return int(saved)
 }
 
 // take reports whether the stretch at a beam time still needs its sample, and notes that it no longer does.
@@ -135,15 +153,19 @@ func (c *Contents) sample(metrics *telemetry.Set, sheet *parcel.Sheet, s Slice, 
 	step := int64(c.latest / nodeapi.SampleStep)
 	one := sample{BoardSamples: nodeapi.BoardSamples{
 		Fill: sheet.Fill, Block: sheet.Block, Step: step, Since: sheet.Block, SinceStep: step, Masked: sheet.Masked,
-		IDs: ids.Range{First: s.First + uint64(from), End: s.First + uint64(to)}, Partly: whole.Offsets == nil,
+		IDs: ids.Range{First: s.First + uint64(from), End: s.First + uint64(to)},
 	}}
 	unchanged, unseen, hasLandmark, anyFar := map[int]int64{}, map[int]int64{}, from <= landmark && landmark < to, false
 	for number := range c.boards {
 		b, bytes := &c.boards[number], drawn.Payload(number)
-		if drawn.Offsets[number] == event.Unfetched {
+		fetched := drawn.Offsets[number] != event.Unfetched
+		if !fetched {
 			bytes = whole.Payload(number)
 		}
 		if bytes == nil {
+			if (fetched || whole.Offsets != nil) && !sheet.Masked.Has(number) {
+				one.absent = append(one.absent, number)
+			}
 			unseen[number], one.unseen = 1, append(one.unseen, number)
 			continue
 		}

@@ -49,16 +49,33 @@ func sliceOf(events, dead int, first, apart time.Duration) Slice {
 	return s
 }
 
-func TestLandmarksComeTenTimesASecondHoweverSlicesAreCut(t *testing.T) {
+func TestLandmarksComeAboutTenTimesASecondHoweverSlicesAreCut(t *testing.T) {
 	for _, events := range []int{2, 7, 300} {
 		const apart = 2 * time.Millisecond
-		landmarks := 0
+		landmarks, pace := 0, new(Pace)
 		for first := apart / 2; first < 4200*time.Millisecond; first += time.Duration(events) * apart {
-			landmarks += len(slices.Collect(sliceOf(events, 0, first, apart).Landmarks()))
+			s := sliceOf(events, 0, first, apart)
+			s.First = uint64(first / apart)
+			s.Spacing = pace.Spacing(1, s)
+			landmarks += len(slices.Collect(s.Landmarks()))
 		}
-		if landmarks != 41 {
+		if landmarks != 2100/32 && landmarks != 2100/32+1 { // 32 is the power of two below the events of landmarkEvery
 			t.Errorf("slices of %d events have %d landmarks", events, landmarks)
 		}
+	}
+}
+
+func TestTrainsHaveAsManyLandmarksAsAnEvenBeam(t *testing.T) {
+	const trains, events, apart = 10, 80, 100 * time.Microsecond // in each slice, of which a train has five
+	landmarks, pace := 0, new(Pace)
+	for n := range time.Duration(5 * trains) {
+		s := sliceOf(events, 0, n/5*400*time.Millisecond+30*time.Millisecond+n%5*events*apart, apart)
+		s.First = uint64(n * events)
+		s.Spacing = pace.Spacing(1, s)
+		landmarks += len(slices.Collect(s.Landmarks()))
+	}
+	if landmarks < 4*6 || landmarks > 4*16 {
+		t.Errorf("four seconds have %d landmarks", landmarks)
 	}
 }
 
@@ -68,7 +85,9 @@ func BenchmarkSample(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			var second []Slice
 			for i := range 200 {
-				second = append(second, sliceOf(32, dead, time.Duration(i)*5*time.Millisecond, 10*time.Microsecond))
+				s := sliceOf(32, dead, time.Duration(i)*5*time.Millisecond, 10*time.Microsecond)
+				s.First, s.Spacing = uint64(32*i), 512
+				second = append(second, s)
 			}
 			c, metrics, now := new(Contents), telemetry.NewSet(), time.Unix(0, 0)
 			for b.Loop() {

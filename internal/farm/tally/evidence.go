@@ -43,10 +43,10 @@ type record struct {
 	sent time.Time // for the first time
 }
 
-// sample is one sampled event. It lists the boards that are to count as Unchanged and Unseen, and those that may be Quiet.
+// sample is one sampled event. It lists the boards that are to count as Unchanged, Unseen and Absent, and those that may be Quiet.
 type sample struct {
 	nodeapi.BoardSamples
-	unchanged, unseen, quiet []int
+	unchanged, unseen, absent, quiet []int
 }
 
 // add takes one sample. One that has digests gets a record of its own.
@@ -60,7 +60,7 @@ func (e *evidence) add(s sample) {
 	}
 	o.Samples++
 	o.Since, o.SinceStep = min(o.Since, s.Since), min(o.SinceStep, s.SinceStep)
-	o.IDs, o.Partly = ids.Of(o.IDs, s.IDs).Span(), o.Partly && s.Partly
+	o.IDs, o.Absent = ids.Of(o.IDs, s.IDs).Span(), o.Absent.Union(parcel.SetOf(s.absent...))
 	for _, board := range s.unchanged {
 		e.unchanged[board]++
 	}

@@ -1,16 +1,11 @@
 package tally
 
 import (
-	"iter"
 	"slices"
-	"sort"
 	"time"
 
 	"valmont.example/kestrel/event"
 )
-
-// landmarkEvery is the beam time between landmarks.
-const landmarkEvery = 100 * time.Millisecond
 
 // Slice is a view of some consecutive events that have been fetched, wholly or in part.
 type Slice struct {
@@ -18,6 +13,8 @@ type Slice struct {
 	Boards  int
 	Data    []byte
 	Offsets []uint32 // a row of Boards entries for each event
+	// Spacing is the number of IDs for each landmark.
+	Spacing uint64
 }
 
 // Len is the number of events.
@@ -51,38 +48,6 @@ func (s Slice) time(n int) time.Duration {
 }
 
 func (s Slice) ends() (first, last time.Duration) { return s.time(0), s.time(s.Len() - 1) }
-
-// Landmarks lists the places of the slice's landmarks. A landmark is the first event after a multiple of landmarkEvery, or a
-// slice's only event. Farm nodes so agree on about ten events a second without a word, however many nodes there are.
-// A landmark must be fetched whole, since it may be all that shows a board to be live.
-func (s Slice) Landmarks() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for n := s.landmarkIn(0, s.Len()); n >= 0 && yield(n); {
-			n = s.landmarkIn(n+1, s.Len())
-		}
-	}
-}
-
-// landmarkIn returns the first landmark from and before the given places, or -1.
-func (s Slice) landmarkIn(from, to int) int {
-	var before time.Duration
-	switch {
-	case from >= to:
-		return -1
-	case s.Len() == 1:
-		return 0
-	case from > 0:
-		before = s.time(from - 1)
-	default: // the event before the slice is taken to lie as far off as its own do from each other
-		first, last := s.ends()
-		before = first - (last-first)/time.Duration(s.Len()-1)
-	}
-	past := func(n int) bool { return s.time(from+n)/landmarkEvery > before/landmarkEvery }
-	if !past(to - from - 1) {
-		return -1
-	}
-	return from + sort.Search(to-from-1, past)
-}
 
 // wholeIn returns an event from and before the given places that has been fetched whole, or else one without boards. It tries
 // the two ends first, because they are fetched whole whether or not a line wants them.

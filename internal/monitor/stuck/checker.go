@@ -232,7 +232,7 @@ func (d deadlines) passed(built time.Time, state model.FillToCheck, number uint6
 	events := state.Events[number]
 	if !events.Filed && len(events.Built) == 0 {
 		return true
-	} else if len(b) == 0 || slices.Max(blindTimes(b, number, events, state.Block)) > longestBridge/2 {
+	} else if len(b) == 0 || slices.Max(blindTimes(b, number, events, state.Block, state.Boards)) > longestBridge/2 {
 		return built.Before(d.blind)
 	}
 	return built.Before(d.sampled)

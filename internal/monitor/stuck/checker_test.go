@@ -38,6 +38,7 @@ type rig struct {
 	// Each node builds one slice of so many events in each tick, or else the nodes take turns to build one in each period.
 	sliceEvents int
 	period      time.Duration
+	phase       time.Duration // of that slice in its period; with one, IDs do not skip the gaps in the beam
 
 	beam    time.Duration
 	spilled []time.Duration // slices that wait to be built
@@ -57,6 +58,7 @@ type rig struct {
 
 type farmNode struct {
 	*tally.Contents
+	pace *tally.Pace
 	boot uint64
 	kept uint64 // the number of records that it has sent and not dropped
 	idle bool   // it is drained or paused, and builds nothing
@@ -74,7 +76,7 @@ func newRig(t *testing.T, block time.Duration, occupancy ...float64) *rig {
 
 func (r *rig) restartFarm() {
 	for i := range r.farm {
-		r.farm[i] = farmNode{Contents: new(tally.Contents), boot: r.farm[i].boot + 1}
+		r.farm[i] = farmNode{Contents: new(tally.Contents), pace: new(tally.Pace), boot: r.farm[i].boot + 1}
 	}
 }
 
@@ -87,7 +89,12 @@ func (r *rig) sticks(board int, from, to time.Duration) {
 func (r *rig) now() time.Time { return time.Unix(1_800_000_000, 0).Add(r.beam) }
 
 // idAt numbers the events so that each tick has room for two slices.
-func (r *rig) idAt(at time.Duration) uint64 { return uint64(2 * r.sliceEvents * int(at/tick)) }
+func (r *rig) idAt(at time.Duration) uint64 {
+	if r.phase > 0 {
+		return uint64(r.sliceEvents * int((at+r.period-r.phase-1)/r.period))
+	}
+	return uint64(2 * r.sliceEvents * int(at/tick))
+}
 
 // build has a node build one slice, from the given place in a tick on.
 func (r *rig) build(node int, at time.Duration, place, events int) {
@@ -107,6 +114,7 @@ func (r *rig) build(node int, at time.Duration, place, events int) {
 			s.Data = event.AppendFragment(s.Data, uint16(board), 1, 0, int64(at), payload)
 		}
 	}
+	s.Spacing = r.farm[node].pace.Spacing(1, s)
 	landmarks := slices.Collect(s.Landmarks())
 	for board := range r.unfetched.All() {
 		for n := range events {
@@ -146,7 +154,7 @@ func (r *rig) until(end time.Duration) {
 			switch {
 			case r.state.Last || r.farm[node].idle:
 			case r.period > 0:
-				if r.beam%r.period == 0 && int(r.beam/r.period)%len(r.farm) == node {
+				if r.beam%r.period == r.phase && int(r.beam/r.period)%len(r.farm) == node {
 					r.build(node, r.beam, 0, r.sliceEvents)
 				}
 			case r.spills:

@@ -8,6 +8,11 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/monitor/stuck"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 func (r *rig) wantNeverGood(blocks ids.Range) {
@@ -31,11 +36,19 @@ var shapes = map[string]func(r *rig){
 	"a wide farm":              func(r *rig) { r.widen(200, 8, tick) },
 	"two steps":                func(r *rig) { r.unfetched = parcel.SetOf(2, 3) },
 	"two steps on a wide farm": func(r *rig) { r.widen(200, 8, tick); r.unfetched = parcel.SetOf(2, 3) },
+	"trains":                   func(r *rig) { r.trains(second) },
+	"trains in two steps":      func(r *rig) { r.trains(400 * time.Millisecond); r.unfetched = parcel.SetOf(2, 3) },
 }
 
 func (r *rig) widen(nodes, sliceEvents int, period time.Duration) {
 	r.farm, r.sliceEvents, r.period = make([]farmNode, nodes), sliceEvents, period
 	r.restartFarm()
+}
+
+// trains has the beam come as 50 events within 13 ms of each period, away from any round time.
+func (r *rig) trains(period time.Duration) {
+	r.widen(3, 50, period)
+	r.phase = 13 * tick
 }
 
 func TestAStuckBoardIsFlaggedHoweverTheFarmGetsTheBeam(t *testing.T) {
@@ -191,4 +204,83 @@ func TestQuietBoardsAreSoonSeenLiveInAFirstFill(t *testing.T) {
 	r.elect()
 	r.ends(30 * second)
 	r.wantAllGood()
+}
+
+func TestASparseBoardThatSticksInABacklogIsFoundAsInLiveBeam(t *testing.T) {
+	r := newRig(t, second, 1, 1, 0.05, 1)
+	r.sliceEvents = 12 // which is about 1,000 events a second
+	r.sticks(2, 32*second, 44*second)
+	r.until(30 * second)
+	r.unbuilt = []time.Duration{30 * second}
+	r.idleUntil(50 * second)
+	r.restartFarm()
+	r.buildBacklog(ids.Range{First: 30, End: 50})
+	r.unbuilt = nil
+	r.ends(60 * second)
+	r.wantBad(2, ids.Range{First: 32, End: 44}, 3)
+}
+
+// unwatchedWith checks 20 blocks of two busy boards and 1,000 events each, and returns those that stay unchecked. Each step has
+// one record of 20 changes, which is altered in some blocks. The record is left out if it then has no samples.
+func unwatchedWith(altered ids.Range, alter func(*nodeapi.BoardSamples)) ids.Set {
+	beat := nodeapi.Heartbeat{Node: site.Node{Role: site.Farm}}
+	state := model.FillToCheck{Fill: 1, Boards: 2, Block: second, Built: 20, Last: true, Events: map[uint64]model.BlockEvents{}}
+	for step := range uint64(40) {
+		events := ids.Range{First: step / 2 * 1000, End: (step/2 + 1) * 1000}
+		state.Events[step/2] = model.BlockEvents{Range: events, Built: ids.Of(events)}
+		r := nodeapi.BoardSamples{
+			Fill: 1, Block: step / 2, Step: int64(step), Since: step / 2, SinceStep: int64(step), Samples: 20, IDs: ids.Range{First: 500 * step, End: 500 * (step + 1)},
+		}
+		if altered.Has(r.Block) {
+			alter(&r)
+		}
+		if r.Samples > 0 {
+			beat.Samples.Records = append(beat.Samples.Records, r)
+		}
+	}
+	c, usual := stuck.NewChecker(second), make([]stuck.Board, 2)
+	usual[0].Add(2000, 2000)
+	usual[1].Add(2000, 2000)
+	for now := time.Unix(100, 0); ; now = now.Add(second / 2) {
+		c.Hear(&beat, now)
+		for _, found := range c.Check([]model.FillToCheck{state}, []string{"farm-0"}, func() []stuck.Board { return usual }, now) {
+			if found.Finished {
+				return found.Unwatched
+			}
+		}
+	}
+}
+
+func TestSamplesVouchOnlyForTheBoardsThatTheyCompare(t *testing.T) {
+	long, short := ids.Range{First: 10, End: 14}, ids.One(10)
+	older := func(r *nodeapi.BoardSamples) { r.IDs, r.Samples = ids.Range{}, 1-r.Step%2 } // as site version 3 samples a backlog
+	standing := func(r *nodeapi.BoardSamples) { older(r); r.Unchanged = telemetry.Tally{1, 1} }
+	for name, c := range map[string]struct {
+		blocks    ids.Range
+		alter     func(*nodeapi.BoardSamples)
+		unchecked bool
+	}{
+		"a board is never compared":           {long, func(r *nodeapi.BoardSamples) { r.Unseen = telemetry.Tally{1, 20} }, true},
+		"it makes the events incomplete":      {long, func(r *nodeapi.BoardSamples) { r.Unseen, r.Absent = telemetry.Tally{1, 20}, parcel.SetOf(1) }, false},
+		"few samples, which change":           {long, older, false},
+		"few samples, which do not":           {long, standing, true},
+		"the same in a single block":          {short, standing, true},
+		"changes since three seconds earlier": {long, func(r *nodeapi.BoardSamples) { older(r); r.Since, r.SinceStep = r.Block-3, r.Step-6 }, true},
+	} {
+		if got := unwatchedWith(c.blocks, c.alter); c.unchecked != got.Covers(c.blocks) || got.Len() > c.blocks.Len()+2 || !c.unchecked && len(got) > 0 {
+			t.Errorf("%s in blocks %v, and %v stay unchecked", name, c.blocks, got)
+		}
+	}
+}
+
+func TestLostSamplesAddUpAcrossTheGapsBetweenTrains(t *testing.T) {
+	r := newRig(t, second, 1, 1, 1, 1)
+	r.trains(2 * second)
+	r.until(10 * second)
+	r.leader = nil
+	r.until(20 * second)
+	r.restartFarm()
+	r.elect()
+	r.ends(40 * second)
+	r.wantNeverGood(ids.Range{First: 10, End: 20})
 }

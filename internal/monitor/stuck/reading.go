@@ -137,7 +137,7 @@ func (r *reading) restore() {
 		r.boards[i].Since, r.boards[i].Stuck = 0, false
 	}
 	if r.blind.lasted == 0 && r.Blind > 0 {
-		r.blind = blindness{r.Read - r.Blind, time.Duration(r.Blind) * r.block}
+		r.blind = blindness{r.Read - r.Blind, r.Read - 1, time.Duration(r.Blind) * r.block}
 	}
 	for _, s := range r.Still {
 		r.from[s.Board], r.found[s.Board] = s.From, s.Found

@@ -58,6 +58,11 @@ func (b Board) missed() bool {
 	return b.busy() && b.Since >= leastMissed && -b.Since*math.Log(b.idle()) > gaps.Unlikely
 }
 
+// doubtful reports whether a sound, busy board would seldom go so many samples without a change.
+func (b Board) doubtful(samples float64) bool {
+	return b.busy() && -samples*math.Log(b.idle()) > gaps.Unlikely/5
+}
+
 // Rule says when a board of one detector is stuck. Both the alarm and the flags follow it.
 type Rule struct {
 	// patience is the number of samples after which a board that has never changed is stuck.

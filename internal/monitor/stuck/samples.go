@@ -17,10 +17,11 @@ type block map[int64]*step
 // step sums up the records of one step. The records are grouped by the earliest event with which they compared.
 type step struct {
 	masked parcel.Set // in all of them
-	quiet  parcel.Set // in any of them
+	// The boards in quiet and absent are so in any of them.
+	quiet, absent parcel.Set
 	groups map[place]*group
-	// watched spans the events among which every board was sampled. unplaced means that an older program did not say which those were.
-	watched  ids.Range
+	// events spans those from which the samples were drawn. unplaced means that an older program did not say which those were.
+	events  ids.Range
 	unplaced bool
 	digests  []nodeapi.BoardSamples
 }
@@ -45,12 +46,13 @@ func (b block) with(r nodeapi.BoardSamples) block {
 	}
 	s := b[r.Step]
 	s.masked, s.quiet, s.unplaced = s.masked.Intersect(r.Masked), s.quiet.Union(r.Quiet), s.unplaced || r.IDs.Empty()
-	if !r.Partly {
-		s.watched = ids.Of(s.watched, r.IDs).Span()
-	}
+	s.absent, s.events = s.absent.Union(r.Absent), ids.Of(s.events, r.IDs).Span()
 	if len(r.Digests) > 0 {
 		s.digests = append(s.digests, nodeapi.BoardSamples{IDs: r.IDs, Digests: r.Digests})
 		slices.SortStableFunc(s.digests, func(a, b nodeapi.BoardSamples) int { return cmp.Compare(a.IDs.First, b.IDs.First) })
+		return b
+	}
+	if r.SinceStep < r.Step-1 { // an older program compares events however far apart, which says nothing of the time between
 		return b
 	}
 	since := place{r.Since, r.SinceStep}
@@ -107,13 +109,18 @@ type digest struct {
 	block uint64
 }
 
+// sumIn returns a board's checksum in a record, or 0 if that has none.
+func sumIn(r nodeapi.BoardSamples, board int) uint32 {
+	if len(r.Digests) < nodeapi.DigestBytes*(board+1) {
+		return 0
+	}
+	return binary.LittleEndian.Uint32(r.Digests[nodeapi.DigestBytes*board:])
+}
+
 // follow compares a board's digests of one step, each with the one before it in the beam. Its results are like those of step.of.
 func (d *digest) follow(s *step, board int, block uint64) (samples, changes int64, live uint64, found bool) {
 	for _, r := range s.digests {
-		if len(r.Digests) < nodeapi.DigestBytes*(board+1) {
-			continue
-		}
-		next := digest{binary.LittleEndian.Uint32(r.Digests[nodeapi.DigestBytes*board:]), r.IDs.First, block}
+		next := digest{sumIn(r, board), r.IDs.First, block}
 		if next.sum == 0 || d.sum != 0 && next.id == d.id { // two nodes may build one event
 			continue
 		}

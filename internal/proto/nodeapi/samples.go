@@ -45,8 +45,8 @@ type BoardSamples struct {
 	Masked parcel.Set `json:"masked,omitempty"`
 	// IDs spans the events from which the samples were drawn. The programs of site version 3 leave out this field and the next three.
 	IDs ids.Range `json:"ids,omitzero"`
-	// Partly means that every sample lacked some boards, because events were built in two steps.
-	Partly bool `json:"partly,omitempty"`
+	// Absent is the boards that made some sampled event incomplete.
+	Absent parcel.Set `json:"absent,omitempty"`
 	// Quiet is the boards that changed in none of the samples, but that the node has seen change in this fill.
 	Quiet parcel.Set `json:"quiet,omitempty"`
 	// Digests has the checksum of each board's payload, in a record of one sample whose node had nothing near to compare. They are
