@@ -25,8 +25,6 @@ const (
 	// farthest is the most beam time between two events that a node compares. A change vouches only for the time between its
 	// two events, so one across a longer time could hide a standstill.
 	farthest = 250 * time.Millisecond
-	// mostSearched bounds the fragments that one slice's search for the hits of quiet boards looks at.
-	mostSearched = 2048
 )
 
 // Contents finds the boards that send the same payload again and again, such as none or all
@@ -50,6 +48,7 @@ type board struct {
 	payload
 	block uint64
 	at    time.Duration
+	rests int // the samples in a row that have had it
 	// changed means that the node has seen two different payloads in this fill, and changedBy is the earliest beam time by which.
 	changed   bool
 	changedBy time.Duration
@@ -112,7 +111,7 @@ func (c *Contents) Sample(metrics *telemetry.Set, now time.Time, sheet *parcel.S
 		sampled = true
 	}
 	if sampled {
-		c.search(s)
+		c.searchUnproven(s)
 	}
 }
 
@@ -176,7 +175,9 @@ func (c *Contents) sample(metrics *telemetry.Set, sheet *parcel.Sheet, s Slice, 
 			unseen[number] = 1
 		case b.payload == before.payload:
 			unchanged[number] = 1
+			b.rests++
 		default:
+			b.rests = 0
 			b.noteChange(max(before.at, b.at))
 		}
 		far := before.sum == 0 || (b.at-before.at).Abs() > farthest
@@ -195,6 +196,7 @@ func (c *Contents) sample(metrics *telemetry.Set, sheet *parcel.Sheet, s Slice, 
 	if anyFar && hasLandmark {
 		one.Digests = c.digests()
 	}
+	one.searched, one.found = c.searchResting(s, from, to, n)
 	metrics.AddTally(model.TallySamples, map[int]int64{0: 1})
 	metrics.AddTally(model.TallyUnchanged, unchanged)
 	metrics.AddTally(model.TallyUnseen, unseen)
@@ -210,29 +212,6 @@ func (c *Contents) digests() []byte {
 		}
 	}
 	return digests
-}
-
-// search looks through a slice for hits in the boards that have yet to change. No block is good until each board has, and the
-// samples alone could take minutes to show that of a quiet one.
-func (c *Contents) search(s Slice) {
-	var still []int
-	_, last := s.ends()
-	for number, b := range c.boards {
-		if b.sum != 0 && b.at <= last && !b.hasChangedBy(last) {
-			still = append(still, number)
-		}
-	}
-	for n, left := 0, mostSearched; n < s.Len() && left > 0 && len(still) > 0; n++ {
-		e := s.event(n)
-		still = slices.DeleteFunc(still, func(number int) bool {
-			b, bytes := &c.boards[number], e.Payload(number)
-			left -= 1 + len(bytes)/256
-			if bytes != nil && (len(bytes) != b.bytes || payloadOf(bytes) != b.payload) {
-				b.noteChange(last)
-			}
-			return b.hasChangedBy(last)
-		})
-	}
 }
 
 // Amend adds to a heartbeat the samples that control's leader may lack.

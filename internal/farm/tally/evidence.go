@@ -31,6 +31,7 @@ type evidence struct {
 	// open is the record that is being added to, if it has Samples. Its counts are in the maps until it is closed.
 	open                     nodeapi.BoardSamples
 	unchanged, unseen, quiet map[int]int64
+	searched, found          map[int]int64
 
 	records []record
 	first   uint64 // the number of records[0]
@@ -47,6 +48,9 @@ type record struct {
 type sample struct {
 	nodeapi.BoardSamples
 	unchanged, unseen, absent, quiet []int
+	// searched and found are the results of searchResting.
+	searched []int64
+	found    []int
 }
 
 // add takes one sample. One that has digests gets a record of its own.
@@ -57,6 +61,7 @@ func (e *evidence) add(s sample) {
 	if o.Samples == 0 || o.Fill != s.Fill || o.Block != s.Block || o.Step != s.Step || o.Masked != s.Masked || o.Digests != nil || s.Digests != nil {
 		e.close()
 		e.open, e.unchanged, e.unseen, e.quiet = s.BoardSamples, map[int]int64{}, map[int]int64{}, map[int]int64{}
+		e.searched, e.found = map[int]int64{}, map[int]int64{}
 	}
 	o.Samples++
 	o.Since, o.SinceStep = min(o.Since, s.Since), min(o.SinceStep, s.SinceStep)
@@ -72,6 +77,14 @@ func (e *evidence) add(s sample) {
 	for _, board := range s.quiet {
 		e.quiet[board]++
 	}
+	for board, n := range s.searched {
+		if n > 0 {
+			e.searched[board] += n
+		}
+	}
+	for _, board := range s.found {
+		e.found[board]++
+	}
 }
 
 func (e *evidence) close() {
@@ -80,6 +93,7 @@ func (e *evidence) close() {
 	}
 	maps.DeleteFunc(e.quiet, func(board int, _ int64) bool { return e.unchanged[board]+e.unseen[board] < e.open.Samples })
 	e.open.Unchanged, e.open.Unseen, e.open.Quiet = tallyOf(e.unchanged), tallyOf(e.unseen), parcel.SetOf(slices.Collect(maps.Keys(e.quiet))...)
+	e.open.Searched, e.open.Found = tallyOf(e.searched), tallyOf(e.found)
 	e.records, e.open = append(e.records, record{BoardSamples: e.open}), nodeapi.BoardSamples{}
 	if len(e.records) > mostRecords {
 		e.records, e.first = e.records[1:], e.first+1

@@ -284,3 +284,25 @@ func TestLostSamplesAddUpAcrossTheGapsBetweenTrains(t *testing.T) {
 	r.ends(40 * second)
 	r.wantNeverGood(ids.Range{First: 10, End: 20})
 }
+
+// The board misses 200 hits, of which the samples would have had 8.
+func TestASparseBoardIsJudgedByMoreThanTheSamples(t *testing.T) {
+	r := newRig(t, second, 1, 1, 0.05, 1)
+	r.widen(1, 25, tick)
+	r.sticks(2, 20*second, 24*second)
+	r.ends(40 * second)
+	r.wantBad(2, ids.Range{First: 20, End: 24}, 1)
+}
+
+func TestChanceMakesNoSearchedBoardStuck(t *testing.T) {
+	r := newRig(t, second, slices.Repeat([]float64{0.002, 0.01, 0.05, 0.2, 0.5}, 8)...)
+	r.sliceEvents = 12
+	for at := 20 * second; at < 120*second; at += 20 * second {
+		if r.until(at); !r.everGood.Covers(ids.Range{End: uint64(at/second) - 10}) {
+			t.Errorf("after %v the good blocks are %v", at, r.everGood)
+		}
+		r.elect()
+	}
+	r.ends(120 * second)
+	r.wantAllGood()
+}

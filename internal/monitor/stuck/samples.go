@@ -34,7 +34,7 @@ type place struct {
 
 type group struct {
 	samples           int64
-	unchanged, unseen map[int]int64 // by board
+	unchanged, unseen map[int]int64 // by board; searched events count as samples that make up for unseen ones
 }
 
 func (b block) with(r nodeapi.BoardSamples) block {
@@ -47,6 +47,13 @@ func (b block) with(r nodeapi.BoardSamples) block {
 	s := b[r.Step]
 	s.masked, s.quiet, s.unplaced = s.masked.Intersect(r.Masked), s.quiet.Union(r.Quiet), s.unplaced || r.IDs.Empty()
 	s.absent, s.events = s.absent.Union(r.Absent), ids.Of(s.events, r.IDs).Span()
+	for board, n := range r.Searched.All {
+		g := s.group(place{r.Block, r.Step})
+		g.unseen[board], g.unchanged[board] = g.unseen[board]-n, g.unchanged[board]+n
+	}
+	for board, n := range r.Found.All {
+		s.group(place{r.Block, r.Step}).unchanged[board] -= n
+	}
 	if len(r.Digests) > 0 {
 		s.digests = append(s.digests, nodeapi.BoardSamples{IDs: r.IDs, Digests: r.Digests})
 		slices.SortStableFunc(s.digests, func(a, b nodeapi.BoardSamples) int { return cmp.Compare(a.IDs.First, b.IDs.First) })
@@ -55,11 +62,7 @@ func (b block) with(r nodeapi.BoardSamples) block {
 	if r.SinceStep < r.Step-1 { // an older program compares events however far apart, which says nothing of the time between
 		return b
 	}
-	since := place{r.Since, r.SinceStep}
-	if s.groups[since] == nil {
-		s.groups[since] = &group{unchanged: map[int]int64{}, unseen: map[int]int64{}}
-	}
-	g := s.groups[since]
+	g := s.group(place{r.Since, r.SinceStep})
 	g.samples += r.Samples
 	for board, n := range r.Unchanged.All {
 		g.unchanged[board] += n
@@ -71,6 +74,13 @@ func (b block) with(r nodeapi.BoardSamples) block {
 		g.unseen[board] += r.Samples
 	}
 	return b
+}
+
+func (s *step) group(since place) *group {
+	if s.groups[since] == nil {
+		s.groups[since] = &group{unchanged: map[int]int64{}, unseen: map[int]int64{}}
+	}
+	return s.groups[since]
 }
 
 func (b block) clone() block {

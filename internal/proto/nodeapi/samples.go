@@ -43,14 +43,18 @@ type BoardSamples struct {
 	Unseen    telemetry.Tally `json:"unseen,omitempty"`
 	// Masked is the boards that were masked in all the samples. Unseen leaves them out.
 	Masked parcel.Set `json:"masked,omitempty"`
-	// IDs spans the events from which the samples were drawn. The programs of site version 3 leave out this field and the next three.
+	// IDs spans the events from which the samples were drawn. The programs of site version 3 leave out this field and all later ones.
 	IDs ids.Range `json:"ids,omitzero"`
 	// Absent is the boards that made some sampled event incomplete.
 	Absent parcel.Set `json:"absent,omitempty"`
 	// Quiet is the boards that changed in none of the samples, but that the node has seen change in this fill.
 	Quiet parcel.Set `json:"quiet,omitempty"`
+	// By board, Searched counts further events that were compared with the samples, because the board was at rest. Found counts
+	// those that differed.
+	Searched telemetry.Tally `json:"searched,omitempty"`
+	Found    telemetry.Tally `json:"found,omitempty"`
 	// Digests has the checksum of each board's payload, in a record of one sample whose node had nothing near to compare. They are
-	// little-endian and in the boards' order, with 0 for a board that was not seen. They take the place of the record's counts,
+	// little-endian and in the boards' order, with 0 for a board that was not seen. They take the place of the samples' counts,
 	// which only a program of site version 3 reads.
 	Digests []byte `json:"digests,omitempty"`
 }
