@@ -9,7 +9,7 @@
 One function, `vouched` in `monitor/stuck`, now moves the boundary before which blocks can be good. It needs three kinds of evidence.
 
 - **Samples throughout the block.** Farm nodes sample by beam time, and say which events they drew from. Over 2 s of built events without a sample of every board leave their blocks unchecked.
-- **Comparisons from that stretch of beam.** About ten events a second are *landmarks*, on which the nodes agree by beam time alone. A landmark is fetched whole even in two steps. A node that has nothing near to compare sends control the landmark's checksums.
+- **Comparisons from that stretch of beam.** About ten events a second are *landmarks*, which at first were chosen by beam time alone. A landmark is fetched whole even in two steps. A node that has nothing near to compare sends control the landmark's checksums.
 - **A first change of every board.** Until then the board holds the boundary back.
 
 The ledger takes the boundary back for a block that gains events.
@@ -46,8 +46,27 @@ Twenty-seven sound fills each had three of these killed in turn: a farm node, th
 
 One schedule of the record's checker kills the whole farm together with the leader, and later rolls the ledger back. It left 58 blocks unchecked, against 55 before the change, since those faults destroy the samples.
 
+## Comparisons, not samples
+
+The next tester passed stuck boards in four more ways: [fetched last](bugs/a-stuck-board-passed-when-fetched-last.md), [in trains](bugs/a-stuck-board-passed-in-trains.md), [with older farm nodes](bugs/a-stuck-board-passed-with-older-farm-nodes.md) and [sparse in a backlog](bugs/a-sparse-board-passed-in-a-backlog.md). Each time a stretch had samples, but too few comparisons of one board for the rule to object, and that silence passed for evidence.
+
+Now `watches` decides which half seconds count, and `vouched` waits for the others as it does for lost samples. Each board must have changed, or have been compared once in each 250 ms or in every second event. At that rate a busy board is missed within the 2 s that are bridged anyway. A block is not bridged at all if its few samples speak against a busy board.
+
+That rule alone would leave a sound site in trains unchecked, so the farm gives more evidence. It makes up for the samples of gaps, spaces landmarks by ID, and searches for the hits of resting boards.
+
+These options were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Fetch two events of every slice whole | That is 6% of a slow readout's data in slices of 32, and every slice would wait for it |
+| Space landmarks by the rate within the slice | A beam that is on for 1% of the time would have one in ten seconds |
+| Leave unchecked any block in which a busy board did not change | With a few events in a block and 480 boards, chance would spoil most blocks |
+
+COSTS
+
 ## What is left
 
 - A board that has changed, but is too quiet to miss 30 changes in 30 s, holds up no block.
 - Up to 2 s of beam without samples is still vouched for by the samples around it.
-- If the beam comes only in short trains that never cross a multiple of 100 ms, it may have no landmarks. Blocks that are built in two steps then stay unchecked unless other events are fetched whole.
+- A board that is fetched late is judged only by the events that are built whole.
+- Two bugs are among the [known issues](../docs/known-issues.md): samples that die with the farm and the leader, and the alarm on a wide farm.
