@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/event"
-	"valmont.example/kestrel/internal/farm/tally"
+	sampling "valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -15,9 +15,9 @@ import (
 func TestTheAlarmNamesAStuckBoardOnAWideFarmWithThinBeam(t *testing.T) {
 	named := func(nodes int) bool {
 		var heard contents
-		farm, metrics := make([]tally.Contents, nodes), telemetry.NewSet()
+		farm, metrics := make([]sampling.Contents, nodes), telemetry.NewSet()
 		for id := range uint64(360) {
-			at, s := time.Duration(id)*100*time.Millisecond, tally.Slice{First: id, Boards: 2}
+			at, s := time.Duration(id)*100*time.Millisecond, sampling.Slice{First: id, Boards: 2}
 			for board, value := range []uint64{id, min(id, 299)} {
 				s.Offsets = append(s.Offsets, uint32(len(s.Data)))
 				s.Data = event.AppendFragment(s.Data, uint16(board), 1, id, int64(at), []byte{byte(value)})

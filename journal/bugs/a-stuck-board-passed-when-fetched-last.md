@@ -8,4 +8,4 @@
 
 **Tests.** `TestSamplesVouchOnlyForTheBoardsThatTheyCompare`, `TestTrainsHaveAsManyLandmarksAsAnEvenBeam`, and the case "trains in two steps" of `TestAStuckBoardIsFlaggedHoweverTheFarmGetsTheBeam`.
 
-**Cost.** A site has 8 to 16 landmarks a second, where it had ten. For about a second after a pause in the beam, a slice can have 16.
+**Cost.** A site has 10 to 15 landmarks a second, where it had ten. For about a second after a pause in the beam, a slice can have 12.

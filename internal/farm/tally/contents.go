@@ -38,7 +38,7 @@ type Contents struct {
 	boards []board
 	// taken remembers the latest stretches of beam that have their sample, since slices come in any order.
 	taken    [64]stretch
-	spent    ids.Set // the stretches whose samples have been taken, there or later
+	spent    ids.Set       // the stretches whose samples have been taken, there or later
 	latest   time.Duration // the beam time of the last sample
 	evidence evidence
 }

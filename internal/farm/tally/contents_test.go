@@ -59,7 +59,7 @@ func TestLandmarksComeAboutTenTimesASecondHoweverSlicesAreCut(t *testing.T) {
 			s.Spacing = pace.Spacing(1, s)
 			landmarks += len(slices.Collect(s.Landmarks()))
 		}
-		if landmarks != 2100/32 && landmarks != 2100/32+1 { // 32 is the power of two below the events of landmarkEvery
+		if landmarks != 2100/48 && landmarks != 2100/48+1 { // the spacing of 50 is rounded down
 			t.Errorf("slices of %d events have %d landmarks", events, landmarks)
 		}
 	}
@@ -74,7 +74,7 @@ func TestTrainsHaveAsManyLandmarksAsAnEvenBeam(t *testing.T) {
 		s.Spacing = pace.Spacing(1, s)
 		landmarks += len(slices.Collect(s.Landmarks()))
 	}
-	if landmarks < 4*6 || landmarks > 4*16 {
+	if landmarks < 4*8 || landmarks > 4*16 {
 		t.Errorf("four seconds have %d landmarks", landmarks)
 	}
 }

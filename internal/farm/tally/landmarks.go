@@ -16,7 +16,7 @@ import (
 
 const (
 	// landmarkEvery is the most beam time for each landmark, on average.
-	landmarkEvery = 125 * time.Millisecond
+	landmarkEvery = 100 * time.Millisecond
 	// mostLandmarks is how many a slice may need because of the gaps in the beam before it.
 	mostLandmarks = 8
 	// paceSpan is the least beam time over which the beam's rate is measured.
@@ -42,7 +42,7 @@ func (p point) spacingTo(q point) float64 {
 	return math.Abs(float64(q.id)-float64(p.id)) * float64(landmarkEvery) / float64(max((q.at-p.at).Abs(), 1))
 }
 
-// Spacing takes a slice, and returns the value for its Spacing. That is a power of two, so that nodes mostly agree on it.
+// Spacing takes a slice, and returns the value for its Spacing. That is rounded down to two binary digits, so that nodes mostly agree on it.
 func (p *Pace) Spacing(fill ids.Fill, s Slice) uint64 {
 	if s.Len() == 0 {
 		return 1
@@ -55,8 +55,13 @@ func (p *Pace) Spacing(fill ids.Fill, s Slice) uint64 {
 	} else if (first.at - p.newer.at).Abs() >= paceSpan {
 		p.older, p.newer = p.newer, first
 	}
-	spacing := min(first.spacingTo(last), max(p.older.spacingTo(last), float64(s.Len()/mostLandmarks)))
-	return 1 << (bits.Len64(uint64(min(max(spacing, 1), 1<<40))) - 1)
+	spacing := first.spacingTo(last)
+	if p.older != first {
+		spacing = min(spacing, max(p.older.spacingTo(first), float64(s.Len()/mostLandmarks)))
+	}
+	whole := uint64(min(max(spacing, 1), 1<<40))
+	dropped := max(bits.Len64(whole)-2, 0)
+	return whole >> dropped << dropped
 }
 
 // Landmarks lists the places of the slice's landmarks.

@@ -38,7 +38,7 @@ type rig struct {
 	// Each node builds one slice of so many events in each tick, or else the nodes take turns to build one in each period.
 	sliceEvents int
 	period      time.Duration
-	phase       time.Duration // of that slice in its period; with one, IDs do not skip the gaps in the beam
+	phase       time.Duration // of that slice in its period
 
 	beam    time.Duration
 	spilled []time.Duration // slices that wait to be built
@@ -88,9 +88,9 @@ func (r *rig) sticks(board int, from, to time.Duration) {
 
 func (r *rig) now() time.Time { return time.Unix(1_800_000_000, 0).Add(r.beam) }
 
-// idAt numbers the events so that each tick has room for two slices.
+// idAt numbers the events, with one slice in each period or else two in each tick.
 func (r *rig) idAt(at time.Duration) uint64 {
-	if r.phase > 0 {
+	if r.period > 0 {
 		return uint64(r.sliceEvents * int((at+r.period-r.phase-1)/r.period))
 	}
 	return uint64(2 * r.sliceEvents * int(at/tick))

@@ -27,7 +27,7 @@ const (
 // blindness is the stretch without evidence that reaches to the end of the last block that was read.
 type blindness struct {
 	from, last uint64 // its first block, and its last that had events
-	lasted time.Duration
+	lasted     time.Duration
 }
 
 // watches reports whether a step is evidence of every board, for a part of it that has so many events and lasts so long. Each

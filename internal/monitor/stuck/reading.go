@@ -23,6 +23,8 @@ const (
 	leastStill = 100
 	// A board with fewer hits than littleKnown has no usual rate by which to judge a standstill.
 	littleKnown = 10
+	// With fewHits in at least leastStill samples, it is at least known not to be busy.
+	fewHits = 2
 )
 
 // memory is what the check of a fill keeps from one reading to the next, and a new leader learns afresh.
@@ -42,6 +44,7 @@ type waking struct {
 	blocks ids.Range
 	step   int64       // in which it ended
 	after  gaps.Series // whose Since is the standstill's length
+	quiet  bool        // the board was so before, and its blocks do not wait to see whether it still is
 }
 
 // reading is one step in the check of a fill.
@@ -101,7 +104,7 @@ func (r *reading) vouched() uint64 {
 		case r.seen == nil || rule.Stuck(state, float64(r.seen[board])*max(float64(horizon)/float64(r.block), 1)):
 			first = min(first, max(from, oldest))
 		}
-		if w := r.wakings[board]; !w.blocks.Empty() && r.now < w.step+2 {
+		if w := r.wakings[board]; !w.blocks.Empty() && !w.quiet && r.now < w.step+2 {
 			first = min(first, max(w.blocks.First, oldest))
 		}
 	}
@@ -256,7 +259,7 @@ func (r *reading) followWaking(board int, samples, changes int64) {
 		*w = waking{}
 	}
 	if changes > 0 && !state.Stuck && state.Hits < littleKnown && state.Since > w.after.Since {
-		*w = waking{ids.Range{First: r.from[board], End: r.Read + 1}, r.now, gaps.Series{Since: state.Since}}
+		*w = waking{ids.Range{First: r.from[board], End: r.Read + 1}, r.now, gaps.Series{Since: state.Since}, state.Hits >= fewHits && state.Events >= leastStill}
 	}
 	if w.blocks.Empty() {
 		return

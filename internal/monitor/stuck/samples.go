@@ -19,9 +19,9 @@ type step struct {
 	masked parcel.Set // in all of them
 	// The boards in quiet and absent are so in any of them.
 	quiet, absent parcel.Set
-	groups map[place]*group
+	groups        map[place]*group
 	// events spans those from which the samples were drawn. unplaced means that an older program did not say which those were.
-	events  ids.Range
+	events   ids.Range
 	unplaced bool
 	digests  []nodeapi.BoardSamples
 }
