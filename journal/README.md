@@ -271,6 +271,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-stray-archive-unfiled-volumes-for-ever.md](bugs/a-stray-archive-unfiled-volumes-for-ever.md): A leftover archive was never deleted, and made the ledger write manifests without end.
 - [a-stuck-board-passed-in-a-backlog.md](bugs/a-stuck-board-passed-in-a-backlog.md): A stuck board passed in a backlog.
 - [a-stuck-board-passed-on-a-wide-farm.md](bugs/a-stuck-board-passed-on-a-wide-farm.md): A stuck board passed on a wide farm.
+- [a-stuck-board-passed-in-trains.md](bugs/a-stuck-board-passed-in-trains.md): A stuck board passed in a beam of trains.
+- [a-stuck-board-passed-when-fetched-last.md](bugs/a-stuck-board-passed-when-fetched-last.md): A stuck board passed when it was fetched last.
+- [a-stuck-board-passed-with-older-farm-nodes.md](bugs/a-stuck-board-passed-with-older-farm-nodes.md): A stuck board passed with older farm nodes.
+- [a-sparse-board-passed-in-a-backlog.md](bugs/a-sparse-board-passed-in-a-backlog.md): A sparse board passed in a backlog.
+- [a-test-took-a-run-for-final-before-its-check.md](bugs/a-test-took-a-run-for-final-before-its-check.md): A test took a run for final before its boards were checked.
 - [a-successor-never-tried-whole-events.md](bugs/a-successor-never-tried-whole-events.md): A successor could stay at the top prescale level on a sound site.
 - [a-run-cut-short-showed-no-loss.md](bugs/a-run-cut-short-showed-no-loss.md): A run that ended without its feeders showed a live time of 100%.
 - [a-test-counted-the-schedulers-luck.md](bugs/a-test-counted-the-schedulers-luck.md): A test of the readout's turns counted the scheduler's luck.

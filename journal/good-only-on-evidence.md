@@ -62,11 +62,17 @@ These options were rejected on paper.
 | Space landmarks by the rate within the slice | A beam that is on for 1% of the time would have one in ten seconds |
 | Leave unchecked any block in which a busy board did not change | With a few events in a block and 480 boards, chance would spoil most blocks |
 
-COSTS
+`BenchmarkSample` ran alternately before and after, three times each. Landmarks are a little more frequent, and each is a sample.
+
+| Sampling, in ms of one core for each second of beam | Before | After |
+|---|---|---|
+| All 480 boards live | 1.7, 1.7, 1.8 | 2.2, 2.3, 2.4 |
+| 100 boards that never change | 4.5, 4.9, 6.2 | 6.7, 7.3, 8.8 |
+| 100 boards at rest, which were not searched before | | 7.2, 7.9, 8.7 |
 
 ## What is left
 
 - A board that has changed, but is too quiet to miss 30 changes in 30 s, holds up no block.
 - Up to 2 s of beam without samples is still vouched for by the samples around it.
 - A board that is fetched late is judged only by the events that are built whole.
-- Two bugs are among the [known issues](../docs/known-issues.md): samples that die with the farm and the leader, and the alarm on a wide farm.
+- Two bugs are among the [known issues](../README.md#known-issues): samples that die with the farm and the leader, and the alarm on a wide farm.

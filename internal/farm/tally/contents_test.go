@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -81,7 +82,7 @@ func TestTrainsHaveAsManyLandmarksAsAnEvenBeam(t *testing.T) {
 
 // BenchmarkSample takes a second of beam in each round, of which the node builds 200 slices of 32 events.
 func BenchmarkSample(b *testing.B) {
-	for name, dead := range map[string]int{"live boards": 0, "100 dead boards": 100} {
+	for name, dead := range map[string]int{"live boards": 0, "100 dead boards": 100, "100 resting boards": 100} {
 		b.Run(name, func(b *testing.B) {
 			var second []Slice
 			for i := range 200 {
@@ -90,6 +91,9 @@ func BenchmarkSample(b *testing.B) {
 				second = append(second, s)
 			}
 			c, metrics, now := new(Contents), telemetry.NewSet(), time.Unix(0, 0)
+			if strings.Contains(name, "resting") { // they have changed once
+				c.Sample(metrics, now, &parcel.Sheet{Fill: 1}, sliceOf(32, 0, 0, 10*time.Microsecond))
+			}
 			for b.Loop() {
 				for _, s := range second {
 					now = now.Add(5 * time.Millisecond)
