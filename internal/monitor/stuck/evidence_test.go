@@ -209,7 +209,7 @@ func TestQuietBoardsAreSoonSeenLiveInAFirstFill(t *testing.T) {
 func TestASparseBoardThatSticksInABacklogIsFoundAsInLiveBeam(t *testing.T) {
 	r := newRig(t, second, 1, 1, 0.05, 1)
 	r.sliceEvents = 12 // which is about 1,000 events a second
-	r.sticks(2, 32*second, 44*second)
+	r.sticks(2, 32*second, 38*second)
 	r.until(30 * second)
 	r.unbuilt = []time.Duration{30 * second}
 	r.idleUntil(50 * second)
@@ -217,7 +217,7 @@ func TestASparseBoardThatSticksInABacklogIsFoundAsInLiveBeam(t *testing.T) {
 	r.buildBacklog(ids.Range{First: 30, End: 50})
 	r.unbuilt = nil
 	r.ends(60 * second)
-	r.wantBad(2, ids.Range{First: 32, End: 44}, 3)
+	r.wantBad(2, ids.Range{First: 32, End: 38}, 2)
 }
 
 // unwatchedWith checks 20 blocks of two busy boards and 1,000 events each, and returns those that stay unchecked. Each step has
