@@ -1,6 +1,7 @@
 package destination
 
 import (
+	"encoding/xml"
 	"errors"
 	"io"
 	"net/http"
@@ -101,6 +102,37 @@ func TestOnlyRulesThatAreUnderstoodAndCanBeBelievedAllowAnOnlyCopy(t *testing.T)
 			err := bucketOn(t, answer).CheckKeeps(t.Context(), "there")
 			if (err == nil) != (c.refusal == "") || err != nil && (!errors.Is(err, ErrUnfit) || !strings.Contains(err.Error(), c.refusal)) {
 				t.Errorf("got %v, want %q", err, c.refusal)
+			}
+		})
+	}
+}
+
+// The answers are those of SeaweedFS 4.18, which goes on stamping files after a PUT has emptied its list of rules.
+func TestAnEmptiedListOfRulesIsNoEvidence(t *testing.T) {
+	const weed, own = "SeaweedFS 30GB 4.18", xml.Header + "<LifecycleConfiguration></LifecycleConfiguration>"
+	const clients = `<LifecycleConfiguration xmlns="http://s3.amazonaws.com/doc/2006-03-01/"/>`
+	for name, c := range map[string]struct {
+		server, text string
+		stored, fit  bool
+	}{
+		"deleted":                        {server: weed, text: own, fit: true},
+		"emptied":                        {server: weed, text: clients, stored: true},
+		"emptied, in the server's words": {server: weed, text: own, stored: true},
+		"emptied, with a header lost":    {server: weed, text: clients},
+		"emptied, behind a proxy":        {server: "nginx", text: clients, stored: true},
+		"another server's word for none": {server: "nginx", text: clients, fit: true},
+		"emptied at Amazon":              {server: "AmazonS3", text: clients, stored: true, fit: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			answer := withRules{&server{files: map[string][]byte{"there": {1}}}, c.server, http.StatusOK, c.text}
+			err := bucketOn(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if c.stored {
+					w.Header().Set("X-Amz-Transition-Default-Minimum-Object-Size", "all_storage_classes_128K")
+				}
+				answer.ServeHTTP(w, r)
+			})).CheckKeeps(t.Context(), "there")
+			if (err == nil) != c.fit || err != nil && (!errors.Is(err, ErrUnfit) || !strings.Contains(err.Error(), "DeleteBucketLifecycle")) {
+				t.Errorf("got %v", err)
 			}
 		})
 	}

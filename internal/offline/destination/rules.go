@@ -25,10 +25,11 @@ type rules struct {
 	hidden  bool
 	garbled error
 	server  string // as it names itself
+	stored  bool   // the answer has storedHeader
 }
 
 func (r rules) sameAs(other rules) bool {
-	return r.text == other.text && r.hidden == other.hidden && (r.garbled == nil) == (other.garbled == nil)
+	return r.text == other.text && r.stored == other.stored && r.hidden == other.hidden && (r.garbled == nil) == (other.garbled == nil)
 }
 
 // goByTheMoment reports whether the server is known to delete only what its present rules cover, and to give the date of
@@ -36,6 +37,14 @@ func (r rules) sameAs(other rules) bool {
 func (r rules) goByTheMoment() bool {
 	return slices.ContainsFunc([]string{"AmazonS3", "MinIO", "Ceph Object Gateway"}, func(name string) bool { return strings.HasPrefix(r.server, name) })
 }
+
+// SeaweedFS stamps files by a table of its own. A PUT of a configuration only adds to that table, and a DELETE clears it.
+// While it has a stored configuration, it answers with the client's own text and with storedHeader, which say nothing of
+// the table. Otherwise it answers from the table: with 404, or with the very text clearedTable.
+const (
+	storedHeader = "X-Amz-Transition-Default-Minimum-Object-Size"
+	clearedTable = xml.Header + "<LifecycleConfiguration></LifecycleConfiguration>"
+)
 
 // doubt says why a file that no rule is seen to delete may be deleted all the same. It is empty if there is no such reason.
 func (r rules) doubt(key string) string {
@@ -46,8 +55,8 @@ func (r rules) doubt(key string) string {
 		return ""
 	case r.hidden:
 		return "the keys may not read the bucket's lifecycle rules (s3:GetLifecycleConfiguration)"
-	case len(r.list) > 0 && strings.HasPrefix(r.server, "SeaweedFS"):
-		return fmt.Sprintf("the bucket has the lifecycle rule %q, and SeaweedFS can go on applying a rule that was narrowed or replaced", r.list[0].ID)
+	case r.stored && len(r.list) == 0, strings.HasPrefix(r.server, "SeaweedFS") && r.text != "" && r.text != clearedTable:
+		return "the bucket has a lifecycle configuration, and SeaweedFS goes on applying a rule that was narrowed, replaced or taken out of it"
 	}
 	for _, rule := range r.list {
 		if deletesUnder(rule, key) && rule.Status == disabled {
@@ -64,7 +73,7 @@ func (r rules) advice() string {
 	} else if r.goByTheMoment() {
 		return "change the rule, or choose another bucket"
 	}
-	return "delete the bucket's whole lifecycle configuration, or choose another bucket"
+	return "delete the bucket's whole lifecycle configuration (DeleteBucketLifecycle), or choose another bucket"
 }
 
 // readRules fails only if asking again may help.
@@ -75,7 +84,7 @@ func (b *bucket) readRules(ctx context.Context) (rules, error) {
 		config, err = b.client.GetBucketLifecycle(context.WithValue(ctx, rawAnswerKey{}, &raw), b.name)
 		return err
 	})
-	r := rules{server: raw.server}
+	r := rules{server: raw.server, stored: raw.stored}
 	_, otherDocument := errors.AsType[xml.UnmarshalError](err)
 	switch status := minio.ToErrorResponse(err).StatusCode; {
 	case err == nil:
@@ -161,6 +170,7 @@ func (e element) check() error {
 type rawAnswer struct {
 	status int
 	server string
+	stored bool
 	body   []byte
 }
 
@@ -186,6 +196,6 @@ func (t keepingRules) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err = errors.Join(err, answer.Body.Close()); err != nil {
 		return nil, err
 	}
-	*raw, answer.Body = rawAnswer{answer.StatusCode, answer.Header.Get("Server"), body}, io.NopCloser(bytes.NewReader(body))
+	*raw, answer.Body = rawAnswer{answer.StatusCode, answer.Header.Get("Server"), answer.Header.Get(storedHeader) != "", body}, io.NopCloser(bytes.NewReader(body))
 	return answer, nil
 }
