@@ -21,7 +21,7 @@ type Placement struct {
 // Settle notes that a place has a disk, and says whether its store may take data before the ledger has answered.
 //
 // An old copy under the mount point of the real disk looks just like a sound folder. So a store takes data on its own word
-// only if its machine could tell the two apart. Otherwise it waits for the ledger, however long control is down.
+// only if it has proof that it is none. Otherwise it waits for the ledger, however long control is down.
 func Settle(place disks.Place, label disks.Label, log *slog.Logger) Placement {
 	remember := func(genuine bool) {
 		if err := place.Remember(label, genuine); err != nil { // a full system disk must not keep a store down
@@ -29,16 +29,12 @@ func Settle(place disks.Place, label disks.Label, log *slog.Logger) Placement {
 		}
 	}
 	p := Placement{Where: place.Describe(), DoubtfulNote: place.DoubtfulNote(label)}
-	genuine := p.DoubtfulNote == "" || place.Guarded()
-	if !genuine {
-		log.Info("an earlier version of Kestrel last served this folder, so it takes no data until control has accepted it")
-		p.Probation, p.Accepted = true, func() { remember(true) }
-	} else if p.DoubtfulNote != "" && !place.CanTellOldCopy() {
-		log.Warn("the store cannot keep a note outside its folder's file system, so after each start it takes no data until control has accepted it; " +
-			"set KESTREL_NOTES to a writable folder outside the site's")
-		p.Probation = true
+	if p.Probation = !place.Proven(label); p.Probation {
+		log.Warn("the store has no proof that its folder is no old copy, so it takes no data until control has accepted it. " +
+			"If that happens at every start, set KESTREL_NOTES to a writable folder that lasts, outside the site's")
+		p.Accepted = func() { remember(true) }
 	}
-	remember(genuine)
+	remember(!p.Probation)
 	p.LeavesNoNote = place.LeavesNoNote()
 	return p
 }

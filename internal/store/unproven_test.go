@@ -86,6 +86,9 @@ func TestAFolderThatAnEarlierProgramServedWaitsForControlOnce(t *testing.T) {
 	start := func(ledger *fakeLedger, up chan struct{}) (takes func() bool) {
 		return placed(t, store.Settle(place, label, slog.New(slog.DiscardHandler)), ledger, up)
 	}
+	if err := place.Remember(label, true); err != nil {
+		t.Fatal(err)
+	}
 	for range 2 {
 		if !start(new(fakeLedger), nil)() {
 			t.Error("a folder that only this program has served waits for control")

@@ -58,3 +58,33 @@ func TestADiskOverAnOldFolderIsRefusedUnlessItLeavesANote(t *testing.T) {
 		}
 	}
 }
+
+func TestANewAddressOrAHiddenProofGetsNoOldFolderServed(t *testing.T) {
+	disk, notes := model.MountPoint{Path: "/srv/k", Whole: true}, model.NotesFolder{Path: "/notes"}
+	bare := model.StorePlace{Folder: "/srv/k/store-1", Proof: notes}
+	onDisk := model.StorePlace{Folder: bare.Folder, Under: disk, Proof: notes}
+	covered := onDisk
+	covered.Proof.Under = model.MountPoint{Path: "/notes", Whole: true}
+	for name, c := range map[string]struct {
+		was     model.StorePlace
+		sync    nodeapi.StoreSync
+		refusal string
+	}{
+		"the disk is late":        {onDisk, nodeapi.StoreSync{Disk: "d15c", Place: bare, DoubtfulNote: "note"}, "mount the disk"},
+		"the disk leaves no note": {bare, nodeapi.StoreSync{Disk: "d15c", Place: onDisk, LeavesNoNote: true}, "KESTREL_NOTES"},
+		"the proof is hidden":     {bare, nodeapi.StoreSync{Disk: "d15c", Place: covered}, "KESTREL_NOTES"},
+		"the proof is revoked":    {bare, nodeapi.StoreSync{Disk: "d15c", Place: onDisk}, ""},
+		"the machine is new":      {bare, nodeapi.StoreSync{Disk: "0ddd", Place: onDisk, LeavesNoNote: true}, ""},
+	} {
+		r := newRig(t, 1)
+		r.disks[1].next.Place = c.was
+		r.pass(time.Second)
+		r.elect()
+		c.sync.Node = r.disks[1].node
+		st := r.members.ByName[c.sync.Node.Name()].Store
+		st.RanAt, st.Disk = "former:1", "d15c"
+		if err := r.members.CheckMount(c.sync); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

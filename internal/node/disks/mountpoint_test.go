@@ -215,8 +215,8 @@ func TestWhichPlacesCanTellAnOldCopy(t *testing.T) {
 				setMounts(t, &mountinfo.Info{Major: 8, Minor: 16, Root: c.root, Mountpoint: filepath.Join(withoutLinks(s.Dir), c.mount)})
 			}
 			p := PlaceOf(s, s.Nodes[0])
-			if use(t, p); p.CanTellOldCopy() != c.tells || p.LeavesNoNote() != c.leavesNoNote {
-				t.Errorf("it can tell: %v; it leaves no note: %v", p.CanTellOldCopy(), p.LeavesNoNote())
+			if label := use(t, p); p.Proven(label) != c.tells || p.LeavesNoNote() != c.leavesNoNote {
+				t.Errorf("it can tell: %v; it leaves no note: %v", p.Proven(label), p.LeavesNoNote())
 			}
 		})
 	}

@@ -41,6 +41,8 @@ type note struct {
 	// Guarded means that the place has been known to be no old copy, under a program that refuses to leave one behind.
 	// See checkMoved. Earlier programs drop this key.
 	Guarded bool `json:"guarded,omitempty"`
+	// Proof is where the next start must find this note's proof. See Proven. Earlier programs drop this key too.
+	Proof model.NotesFolder `json:"proof,omitzero"`
 }
 
 func readNote(path string) (n note, found bool) {
@@ -121,6 +123,7 @@ const (
 
 // Past reads the place's notes.
 func (p Place) Past() Past {
+	p.followAddress("")
 	first, noted := readNote(p.note)
 	second, notedTwice := readNote(p.secondNote)
 	switch {
@@ -139,6 +142,7 @@ func (p Place) Past() Past {
 // Check refuses a label that has come to light under the mount point of a disk which is not mounted. The label's ID
 // proves nothing, since the folder may have been copied to that disk.
 func (p Place) Check(found Label) error {
+	p.followAddress(found.ID)
 	for _, path := range []string{p.note, p.secondNote} {
 		last, _ := readNote(path)
 		another := last.Mounted && last.Disk != "" && last.Disk != found.ID && sameMount(p.Folder, path)
@@ -159,11 +163,12 @@ func (p Place) checkMoved() error {
 		return nil
 	}
 	covers := within(p.Folder, under.Path) && model.MountPoint(*under).MissingFrom(model.MountPoint(*last.Under))
-	if !covers || !sameMount(p.Folder, p.note) || p.KeepsSecondNote() && !sameMount(p.Folder, p.secondNote) {
+	noted := !sameMount(p.Folder, p.note) || p.KeepsSecondNote() && !sameMount(p.Folder, p.secondNote)
+	if !covers || noted && !p.proofFolder().Covers(last.Proof) {
 		return nil
 	}
 	return fmt.Errorf("%s has moved to the disk at %s, and no note of that can be kept outside the disk, so the old folder would be served if the disk were late. "+
-		"Set KESTREL_NOTES to a writable folder on another file system", p.Folder, under.Path)
+		"Set KESTREL_NOTES to a new writable folder on another file system", p.Folder, under.Path)
 }
 
 // mountMissing reports whether the mount that a note's place lay under is gone. Without that mount's name, or without the
@@ -196,38 +201,15 @@ func (p Place) realFolder() string {
 func (p Place) Describe() model.StorePlace {
 	folder := p.realFolder()
 	if under := mountPointOf(folder); under != nil {
-		return model.StorePlace{Folder: folder, Under: model.MountPoint(*under)}
+		return model.StorePlace{Folder: folder, Under: model.MountPoint(*under), Proof: p.proofFolder()}
 	}
 	return model.StorePlace{}
-}
-
-// DoubtfulNote returns the path of the first note, if that may have come to light together with an old copy of the place.
-// Call it before Remember.
-func (p Place) DoubtfulNote(found Label) string {
-	if _, noted := readNote(p.note); !noted || !sameMount(p.Folder, p.note) || p.formattedSince(found, p.note) {
-		return ""
-	}
-	return p.note
-}
-
-// Guarded reports whether the first note is one that Remember has written for a place that was known to be no old copy.
-func (p Place) Guarded() bool {
-	last, _ := readNote(p.note)
-	return last.Guarded
 }
 
 // KeepsSecondNote reports whether the machine has anywhere to write a second note.
 func (p Place) KeepsSecondNote() bool {
 	folder := filepath.Dir(p.secondNote)
 	return durable.MakeDir(folder, 0o750) == nil && unix.Access(folder, unix.W_OK) == nil
-}
-
-// CanTellOldCopy reports whether a place that has passed Check is thereby known to be no old copy under a mount point.
-// Either the real disk's store would have left a second note, or the site's folder is itself a mounted disk.
-func (p Place) CanTellOldCopy() bool {
-	dir, _ := filepath.Abs(p.site.Dir) // empty if the working folder is gone
-	under := mountPointOf(p.realFolder())
-	return p.KeepsSecondNote() || under != nil && under.Whole && under.Path == withoutLinks(dir)
 }
 
 // LeavesNoNote reports whether an old folder under the place's mount would trust itself, since it would find no note of
@@ -240,21 +222,39 @@ func (p Place) LeavesNoNote() bool {
 // Remember notes that the place has a disk, and whether it is known to be no old copy. An error concerns the first note,
 // since credentials may well be read-only.
 func (p Place) Remember(label Label, genuine bool) error {
-	own := mountOf(p.Folder)
-	save := func(path string) error {
+	own, proof := mountOf(p.Folder), p.proofFolder()
+	noteFor := func(path string) note {
 		last, _ := readNote(path)
-		text, err := json.Marshal(note{Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device, Under: cmp.Or(mountPointOf(p.realFolder()), last.Under), Guarded: genuine})
-		if old, _ := os.ReadFile(path); err != nil || bytes.Equal(old, text) {
-			return err
+		return note{
+			Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device,
+			Under: cmp.Or(mountPointOf(p.realFolder()), last.Under), Guarded: genuine, Proof: proof,
 		}
-		return errors.Join(durable.MakeDir(filepath.Dir(path), 0o750), durable.WriteFile(path, text, 0o640))
 	}
 	if own != mountOf(p.secondNote) && own == mountOf(p.note) {
-		_ = save(p.secondNote)
+		_ = noteFor(p.secondNote).save(p.secondNote)
 	} else {
 		_ = os.Remove(p.secondNote) // there is seldom one
 	}
-	return save(p.note)
+	first := noteFor(p.note)
+	if first.save(p.twin()) != nil {
+		_ = os.Remove(p.twin()) // it takes no room to revoke an old copy's proof
+	}
+	return errors.Join(first.save(p.note), writeIfChanged(p.stub(), nil))
+}
+
+func (n note) save(path string) error {
+	text, err := json.Marshal(n)
+	if err != nil {
+		return err
+	}
+	return writeIfChanged(path, text)
+}
+
+func writeIfChanged(path string, text []byte) error {
+	if old, err := os.ReadFile(path); err == nil && bytes.Equal(old, text) {
+		return nil
+	}
+	return errors.Join(durable.MakeDir(filepath.Dir(path), 0o750), durable.WriteFile(path, text, 0o640))
 }
 
 // NoteVacant notes that the place is without its disk, and so shares no file system's room, until Remember is called.
@@ -264,11 +264,7 @@ func (p Place) NoteVacant() error {
 		return nil
 	}
 	last.Vacant = true
-	text, err := json.Marshal(last)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(p.note, text, 0o640)
+	return last.save(p.note)
 }
 
 // Sharers counts the listed stores whose places are on this one's file system, itself included. It reads only notes,

@@ -17,4 +17,17 @@ func (m MountPoint) MissingFrom(now MountPoint) bool {
 type StorePlace struct {
 	Folder string     `json:"folder,omitempty"`
 	Under  MountPoint `json:"under,omitzero"`
+	// Proof is where the store's machine keeps its proof that the folder is no old copy. It is from site version 4.
+	Proof NotesFolder `json:"proof,omitzero"`
+}
+
+// NotesFolder is a folder in which a machine keeps notes of its stores, and the mount point that it lies under.
+type NotesFolder struct {
+	Path  string     `json:"path,omitempty"`
+	Under MountPoint `json:"under,omitzero"`
+}
+
+// Covers reports whether a new mount hides the folder as it was, with the notes that it had.
+func (f NotesFolder) Covers(was NotesFolder) bool {
+	return f.Path != "" && f.Path == was.Path && f.Under.MissingFrom(was.Under)
 }
