@@ -15,6 +15,7 @@ import (
 
 // runControl runs a control node, and lends it a transfer's checks of a destination.
 func runControl(ctx context.Context, env node.Env) error {
+	claims := freeing.NewClaims(ctx)
 	return control.RunWith(ctx, env, func(ctx context.Context, request userapi.Free) error {
 		client := userapi.NewClient(env.Site, env.Credentials)
 		reader, err := archive.NewReader(ctx, env.Site, client, storeclient.ForReader(env.Site, env.Credentials))
@@ -22,7 +23,7 @@ func runControl(ctx context.Context, env node.Env) error {
 			defer reader.Close()
 			c := verify.Config{Reader: reader, Run: request.Run, NodeDirs: []string{env.Site.Dir}, Workers: archive.BlocksAtOnce(), Notice: func(string, ...any) {}}
 			if _, c.Policy, err = sitesPlaces(ctx, client); err == nil {
-				err = freeing.CheckClaims(ctx, c, request.Blocks)
+				err = claims.Check(ctx, c, request.Blocks)
 			}
 		}
 		if archive.Away(err) && ctx.Err() == nil {

@@ -72,7 +72,19 @@ func (m *mover) beginTurn(ctx context.Context, orders nodeapi.MoverOrders) *turn
 	if t.policy.Frees() {
 		t.working.Go((&reclaimer{turn: t}).keepFreeing)
 	}
+	for url := range t.places {
+		if at, err := destination.Open(url); err == nil && t.freesInto(url) { // the jobs report a bad URL
+			// Without a break in the watch, no file is written again, however long its block waits to be freed.
+			t.working.Go(func() { t.places[url].witness.WatchUntilDone(t.ctx, at) })
+		}
+	}
 	return t
+}
+
+// freesInto reports whether a destination gets the only copies.
+func (t *turn) freesInto(url string) bool {
+	home := slices.IndexFunc(t.policy.To, func(d site.Destination) bool { return d.Format == "" })
+	return t.policy.Frees() && home >= 0 && t.policy.To[home].URL == url
 }
 
 func (t *turn) locked(fn func()) {
@@ -99,7 +111,7 @@ func (t *turn) config(run ids.Run, to site.Destination) verify.Config {
 		Run: run, To: to.URL, Tables: to.Format != "", Workers: archive.BlocksAtOnce(),
 		Notice: func(format string, args ...any) { m.Log.Info(fmt.Sprintf(format, args...), "run", run, "to", to.URL) },
 	}
-	if home := slices.IndexFunc(t.policy.To, func(d site.Destination) bool { return d.Format == "" }); t.policy.Frees() && home >= 0 && t.policy.To[home].URL == to.URL {
+	if t.freesInto(to.URL) {
 		c.Witness = &t.places[to.URL].witness
 	}
 	return c

@@ -2,8 +2,11 @@ package mover
 
 import (
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -56,5 +59,29 @@ func TestAnotherLedgersTurnOfTheSameNumberIsAnotherTurn(t *testing.T) {
 	work := m.turn.ctx
 	if m.follow(t.Context(), m.report(), nodeapi.MoverOrders{Turn: 1, Ledger: "of a rehearsal"}); work.Err() == nil {
 		t.Error("the first ledger's work goes on")
+	}
+}
+
+func TestAMoverWatchesTheRulesOfItsBucketWhileItHasNothingToDo(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "test")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "test")
+	looks := make(chan struct{}, 100)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Query().Has("lifecycle") {
+			looks <- struct{}{}
+		}
+		http.Error(w, "<Error><Code>NoSuchLifecycleConfiguration</Code></Error>", http.StatusNotFound)
+	}))
+	t.Cleanup(server.Close)
+	policy := site.Transfer{To: []site.Destination{{URL: "s3://tape?region=test&endpoint=" + server.URL}}, FreeAfter: new(time.Hour)}
+	m := &mover{Config: Config{Site: &site.Site{Transfer: policy}, Log: slog.New(slog.DiscardHandler)}, news: pace.NewWakeUp()}
+	m.follow(t.Context(), nodeapi.MoverReport{}, nodeapi.MoverOrders{Turn: 1})
+	t.Cleanup(m.turn.working.Wait)
+	for range 2 {
+		select {
+		case <-looks:
+		case <-time.After(30 * time.Second):
+			t.Fatal("nobody looks at the rules")
+		}
 	}
 }

@@ -246,3 +246,12 @@ func TestARepeatedFreeDoesNotUndoAMove(t *testing.T) {
 		t.Errorf("the repeat gave %d, %v, and block 0 is in %v", waiting, err, r.blocks(1)[0].Freed)
 	}
 }
+
+func TestFiledBlocksAreFreedThoughTheRequestsAreFarApart(t *testing.T) {
+	r, request := transferred(t)
+	for range 4 {
+		r.pass(bulletin.FreePatience / 2)
+		r.tryFree(request, 2*TickPeriod) // the first call may only fetch the manifests
+	}
+	r.wantFreed(request)
+}

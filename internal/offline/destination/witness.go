@@ -89,6 +89,14 @@ func (w *Witness) Watch(ctx context.Context, d Destination) (stop func()) {
 	}
 }
 
+// WatchUntilDone is Watch for as long as ctx lasts. It returns at once for a folder.
+func (w *Witness) WatchUntilDone(ctx context.Context, d Destination) {
+	if _, isBucket := d.(*bucket); isBucket {
+		defer w.Watch(ctx, d)()
+		<-ctx.Done()
+	}
+}
+
 // witness notes a file, if write succeeds.
 func (w *Witness) witness(key string, write func() error) error {
 	w.mu.Lock()

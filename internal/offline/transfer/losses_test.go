@@ -39,7 +39,7 @@ func TestAClaimOfACopyHoldsOnlyIfTheCopyReadsBack(t *testing.T) {
 	r := newRig(t)
 	claim := model.Freed{URL: "file://" + r.path(""), Segment: r.Block(1).Archive.Segment, SHA256: strings.Repeat("0", 64)}
 	want := func(holds bool, what string) {
-		if err := freeing.CheckClaims(r.Context(), r.config(false).Config, map[uint64]model.Freed{1: claim}); (err == nil) != holds {
+		if err := freeing.NewClaims(r.Context()).Check(r.Context(), r.config(false).Config, map[uint64]model.Freed{1: claim}); (err == nil) != holds {
 			t.Errorf("%s gives %v", what, err)
 		}
 	}

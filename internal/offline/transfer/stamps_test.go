@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/freeing"
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/releasestore"
@@ -156,4 +157,35 @@ func TestAServerThatGoesByItsPresentRulesGetsEachArchiveOnce(t *testing.T) {
 			t.Errorf("%s was written again", key)
 		}
 	}
+}
+
+func TestARepeatedClaimWritesNoFileAgainUnlessARuleHasBeenSeen(t *testing.T) {
+	r, b := newRig(t), newStampingBucket(t)
+	_, err := r.toBucket(b, false)
+	r.must(err)
+	var m manifest.Manifest
+	r.must(json.Unmarshal(b.files["run-1/manifest.json"], &m))
+	claim := model.Freed{URL: strings.Replace(b.url, "?", "/run-1?", 1), Segment: r.Block(1).Archive.Segment, SHA256: m.Blocks[1].SHA256}
+	claims := freeing.NewClaims(r.Context())
+	check := func() error {
+		return claims.Check(r.Context(), r.config(false).Config, map[uint64]model.Freed{1: claim})
+	}
+	wantVersions := func(want int) {
+		t.Helper()
+		b.Lock()
+		defer b.Unlock()
+		if got := b.versions["run-1/"+m.Blocks[1].File]; got != want {
+			t.Errorf("the file has %d versions, want %d", got, want)
+		}
+	}
+	for range 3 {
+		r.must(check())
+	}
+	wantVersions(2)
+	if b.setRule(true); !errors.Is(check(), destination.ErrUnfit) {
+		t.Error("the rule does not refuse the claim")
+	}
+	b.setRule(false)
+	r.must(check())
+	wantVersions(3)
 }

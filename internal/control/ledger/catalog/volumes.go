@@ -35,12 +35,14 @@ type Volumes struct {
 	Due     []*timeline.Volume // to be unfiled, oldest request first
 	kept    []*timeline.Volume // the volumes whose manifests are in memory, least recently used first
 	Fetches []*timeline.Fetch
+	// Held has the blocks that are being freed, each with the time until which it is not filed again.
+	Held map[persist.BlockKey]time.Time
 
 	archives int // in all volumes
 }
 
 func NewVolumes(tx *persist.Txn, fills *timeline.Fills, members *roster.Members, history *bulletin.History, segments *Segments) *Volumes {
-	return &Volumes{Txn: tx, fills: fills, members: members, History: history, segments: segments}
+	return &Volumes{Txn: tx, fills: fills, members: members, History: history, segments: segments, Held: map[persist.BlockKey]time.Time{}}
 }
 
 func (vs *Volumes) Add(v *timeline.Volume) {

@@ -159,6 +159,9 @@ func (fr *Freeing) checkFree(f *timeline.Fill, number uint64, freed model.Freed)
 // freeBlock takes the next step for one block, and reports whether it is done.
 func (fr *Freeing) freeBlock(who string, f *timeline.Fill, b *timeline.BlockRecord, freed model.Freed) bool {
 	k := persist.KeyOf(f.Number, b.Block)
+	if b.Freed == nil || *b.Freed != freed { // the next request must find the block as this one leaves it
+		fr.volumes.Held[k] = fr.Now.Add(bulletin.FreePatience)
+	}
 	switch {
 	case b.Freed != nil && *b.Freed == freed:
 		return !slices.ContainsFunc(fr.members.Stores, func(st *tracker.Store) bool { return st.Live && (!st.Inventoried || st.IsToDelete(freed.Segment)) })
@@ -167,6 +170,7 @@ func (fr *Freeing) freeBlock(who string, f *timeline.Fill, b *timeline.BlockReco
 	case b.Freed == nil && len(b.Dead.Set) > 0 && fr.segments.OfferFills(f, b): // the block is about to open again
 	case b.Freed != nil || fr.swapArchive(b, k, fr.askReplacement(freed.Segment)):
 		fr.recordFreed(who, f, b, freed)
+		delete(fr.volumes.Held, k)
 	}
 	return false
 }
@@ -251,8 +255,9 @@ func (fr *Freeing) TakeReplacement(st *tracker.Store, id segment.ID) bool {
 	return at >= 0
 }
 
-// Step forgets the replacements that nobody asks for any more.
+// Step forgets the blocks and replacements that nobody asks for any more.
 func (fr *Freeing) Step() {
+	maps.DeleteFunc(fr.volumes.Held, func(_ persist.BlockKey, until time.Time) bool { return fr.Now.After(until) })
 	fr.replacements = slices.DeleteFunc(fr.replacements, func(p *replacement) bool { return fr.Now.Sub(p.asked) > bulletin.FreePatience })
 }
 

@@ -75,7 +75,7 @@ func (fi *Filing) Step() {
 	if len(fi.Dirty) >= timeline.FilingPause {
 		return
 	}
-	waiting, blocks := fi.holdBack(fi.nextVolumes()), uint64(0)
+	waiting, blocks := fi.holdBack(slices.DeleteFunc(fi.nextVolumes(), fi.isBeingFreed)), uint64(0)
 	for _, next := range waiting {
 		blocks += next.Len()
 	}
@@ -119,6 +119,15 @@ func (fi *Filing) nextVolumes() (stretches []stretch) {
 		}
 	}
 	return stretches
+}
+
+func (fi *Filing) isBeingFreed(s stretch) bool {
+	for k := range fi.volumes.Held {
+		if k.Fill() == s.fill.Number && s.Has(k.Block()) {
+			return true
+		}
+	}
+	return false
 }
 
 // hangsOnOldDisks reports whether a stretch lacks something that a disk could bring back. Its manifest must then be

@@ -7,17 +7,63 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"sync"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// CheckClaims checks somebody else's word that some blocks of c.Run have been copied out of the site, and fails unless a
+// claimWatch is how long a destination's rules are watched after a claim.
+const claimWatch = 10 * time.Minute
+
+// Claims checks claims, which their callers repeat until the blocks are freed. It watches each destination in between,
+// so that a repeat writes no file again. It is safe for concurrent use.
+type Claims struct {
+	life    context.Context
+	mu      sync.Mutex
+	watches map[string]*watch // by the destination's URL
+}
+
+type watch struct {
+	destination.Witness
+	end *time.Timer
+}
+
+// NewClaims returns Claims whose watches end with ctx at the latest.
+func NewClaims(ctx context.Context) *Claims { return &Claims{life: ctx, watches: map[string]*watch{}} }
+
+// witnessOf returns the witness of a folder's destination, and prolongs its watch.
+func (cl *Claims) witnessOf(home *verify.Folder) *destination.Witness {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	to, at := home.To, home.At
+	if w := cl.watches[to]; w != nil && w.end.Stop() {
+		w.end.Reset(claimWatch)
+		return &w.Witness
+	}
+	ctx, cancel := context.WithCancel(cl.life)
+	w := new(watch)
+	w.end = time.AfterFunc(claimWatch, func() {
+		cancel()
+		cl.mu.Lock()
+		defer cl.mu.Unlock()
+		if cl.watches[to] == w {
+			delete(cl.watches, to)
+		}
+	})
+	cl.watches[to] = w
+	go w.WatchUntilDone(ctx, at)
+	return &w.Witness
+}
+
+// Check checks somebody else's word that some blocks of c.Run have been copied out of the site, and fails unless a
 // transfer would free them there. It ignores c.To.
-func CheckClaims(ctx context.Context, c verify.Config, claims map[uint64]model.Freed) error {
+func (cl *Claims) Check(ctx context.Context, c verify.Config, claims map[uint64]model.Freed) error {
 	var numbers ids.Set
 	for number := range claims {
 		numbers.Add(ids.One(number))
@@ -38,14 +84,14 @@ func CheckClaims(ctx context.Context, c verify.Config, claims map[uint64]model.F
 		return fmt.Errorf("run %d lacks some of these blocks", c.Run)
 	}
 	for _, folder := range slices.Sorted(maps.Keys(byFolder)) {
-		if err := checkClaimsOn(ctx, c, folder, byFolder[folder], claims); err != nil {
+		if err := cl.checkOn(ctx, c, folder, byFolder[folder], claims); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func checkClaimsOn(ctx context.Context, c verify.Config, folder string, blocks []model.Block, claims map[uint64]model.Freed) error {
+func (cl *Claims) checkOn(ctx context.Context, c verify.Config, folder string, blocks []model.Block, claims map[uint64]model.Freed) error {
 	to, err := url.Parse(folder)
 	if err != nil || path.Base(to.Path) != manifest.FolderName(c.Run) {
 		return fmt.Errorf("a block's URL must be that of a folder named %s", manifest.FolderName(c.Run))
@@ -63,6 +109,7 @@ func checkClaimsOn(ctx context.Context, c verify.Config, folder string, blocks [
 	if _, err := manifest.Read(ctx, home.At); err != nil { // a Freer would call that a loss
 		return err
 	}
+	f.witness = cl.witnessOf(home)
 	proofs, err := f.Check(ctx, blocks)
 	if err != nil {
 		return err
