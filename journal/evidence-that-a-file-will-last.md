@@ -11,6 +11,7 @@ The server's own interface shows each file's `TtlSec`. No S3 request that we tri
 | Under a rule of 30 days | 30 days |
 | After that rule is narrowed to another prefix | 30 days |
 | After it is disabled | 30 days |
+| After a PUT of a configuration with no rule ([the bug](bugs/an-emptied-list-of-rules-passed-for-none.md)) | 30 days |
 | After the whole configuration is deleted, even over a stamped file | None |
 
 By the server's source, adding a rule also stamps the files that are already there.
@@ -25,7 +26,7 @@ Only the last was built. The others were rejected by reasoning.
 | Mark each file that was written with no rule, in its metadata | It covers earlier programs, but not a rule that was added and removed while the file waited to be freed |
 | Copy each file onto itself on the server | The server may keep the same chunks, in a volume that expires |
 | Always write again before freeing | It is safe, but doubles every upload, and the stored bytes under Object Lock. It also brings files back from tape |
-| Write again unless this process has watched the rules since the write | Chosen. It stores nothing, so a restart, another mover and an earlier program are all the same case. `transfer --free` of a new run, and `free: true`, write each file once |
+| Write again unless this process has watched the rules since the write | Chosen. It stores nothing, so a restart, another mover and an earlier program are all the same case. `transfer --free` of a new run, and a mover that keeps its turn, write each file once |
 
 Amazon's S3, MinIO and Ceph are documented to apply their present rules and to give each file's date, so their files are never written again. They are known by the header `Server`. None of the three was at hand to test. A proxy that hides that header only causes more writes, and refusals under hidden or disabled rules.
 

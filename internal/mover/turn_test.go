@@ -74,7 +74,8 @@ func TestAMoverWatchesTheRulesOfItsBucketWhileItHasNothingToDo(t *testing.T) {
 	}))
 	t.Cleanup(server.Close)
 	policy := site.Transfer{To: []site.Destination{{URL: "s3://tape?region=test&endpoint=" + server.URL}}, FreeAfter: new(time.Hour)}
-	m := &mover{Config: Config{Site: &site.Site{Transfer: policy}, Log: slog.New(slog.DiscardHandler)}, news: pace.NewWakeUp()}
+	m := &mover{Config: Config{Site: &site.Site{}, Log: slog.New(slog.DiscardHandler)}, news: pace.NewWakeUp()}
+	m.Site.Transfer = policy
 	m.follow(t.Context(), nodeapi.MoverReport{}, nodeapi.MoverOrders{Turn: 1})
 	t.Cleanup(m.turn.working.Wait)
 	for range 2 {
