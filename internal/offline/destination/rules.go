@@ -25,7 +25,7 @@ type rules struct {
 	hidden  bool
 	garbled error
 	server  string // as it names itself
-	stored  bool   // the answer has storedHeader
+	stored  bool   // the answer has storedSign
 }
 
 func (r rules) sameAs(other rules) bool {
@@ -39,10 +39,10 @@ func (r rules) goByTheMoment() bool {
 }
 
 // SeaweedFS stamps files by a table of its own. A PUT of a configuration only adds to that table, and a DELETE clears it.
-// While it has a stored configuration, it answers with the client's own text and with storedHeader, which say nothing of
+// While it has a stored configuration, it answers with the client's own text and with storedSign, which say nothing of
 // the table. Otherwise it answers from the table: with 404, or with the very text clearedTable.
 const (
-	storedHeader = "X-Amz-Transition-Default-Minimum-Object-Size"
+	storedSign   = "X-Amz-Transition-Default-Minimum-Object-Size"
 	clearedTable = xml.Header + "<LifecycleConfiguration></LifecycleConfiguration>"
 )
 
@@ -196,6 +196,6 @@ func (t keepingRules) RoundTrip(request *http.Request) (*http.Response, error) {
 	if err = errors.Join(err, answer.Body.Close()); err != nil {
 		return nil, err
 	}
-	*raw, answer.Body = rawAnswer{answer.StatusCode, answer.Header.Get("Server"), answer.Header.Get(storedHeader) != "", body}, io.NopCloser(bytes.NewReader(body))
+	*raw, answer.Body = rawAnswer{answer.StatusCode, answer.Header.Get("Server"), answer.Header.Get(storedSign) != "", body}, io.NopCloser(bytes.NewReader(body))
 	return answer, nil
 }
