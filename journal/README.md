@@ -258,6 +258,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-race-in-etcd.md](bugs/a-race-in-etcd.md): A harmless data race inside etcd failed a test.
 - [a-recovery-raised-a-running-site.md](bugs/a-recovery-raised-a-running-site.md): A recovery raised a running site of an outgrown version.
 - [a-removed-rule-still-deleted-freed-events.md](bugs/a-removed-rule-still-deleted-freed-events.md): A lifecycle rule that had been removed still deleted freed events.
+- [an-emptied-list-of-rules-passed-for-none.md](bugs/an-emptied-list-of-rules-passed-for-none.md): A bucket whose list of rules had been emptied still deleted freed events.
+- [each-request-to-free-uploaded-everything-again.md](bugs/each-request-to-free-uploaded-everything-again.md): Each repeat of a request to free uploaded its files again.
+- [freeing-by-script-needed-keys-that-write.md](bugs/freeing-by-script-needed-keys-that-write.md): `blocks/free` needed keys that write, with no step in the changelog.
 - [a-repeated-put-took-a-name-back.md](bugs/a-repeated-put-took-a-name-back.md): A repeated `release put` took a name back.
 - [a-replaced-dispatchers-level-stayed.md](bugs/a-replaced-dispatchers-level-stayed.md): A replaced dispatcher's prescale level stayed for ever.
 - [a-restart-spoiled-the-old-spill.md](bugs/a-restart-spoiled-the-old-spill.md): A readout's short absence made events incomplete that all readouts had spilled.
@@ -281,6 +284,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-test-counted-the-schedulers-luck.md](bugs/a-test-counted-the-schedulers-luck.md): A test of the readout's turns counted the scheduler's luck.
 - [a-tests-copy-of-a-running-member.md](bugs/a-tests-copy-of-a-running-member.md): A test copied the folder of a member that was still running.
 - [an-old-folder-took-data-while-control-was-down.md](bugs/an-old-folder-took-data-while-control-was-down.md): An old folder under a mount point took data while control was down.
+- [a-missing-note-counted-as-proof.md](bugs/a-missing-note-counted-as-proof.md): A missing note counted as proof of a disk.
+- [a-new-address-turned-off-the-guards-of-a-disk.md](bugs/a-new-address-turned-off-the-guards-of-a-disk.md): A new address turned off the guards against an old folder.
 - [an-old-release-came-back.md](bugs/an-old-release-came-back.md): Returning feeders did not fill the dead time at a run's end.
 - [an-unrelated-mount-stopped-the-stores.md](bugs/an-unrelated-mount-stopped-the-stores.md): An unrelated line in the table of mounts or in `/etc/fstab` made stores refuse their disks.
 - [a-forgotten-vote.md](bugs/a-forgotten-vote.md): A member could vote twice in one term.

@@ -120,7 +120,9 @@ var Steps = []Step{
 
 			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind.",
 
-			"proto/model": "A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders.",
+			"node/disks": "A place's note says where its proof lies, and has a twin and a stub. The previous program ignores them, so they are not gated.",
+
+			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders.",
 
 			"proto/nodeapi": "A store says whether its mount leaves no note on its machine. A readout says how long its backlog is. " +
 				"Samples of the boards say which events they are from, and may have checksums and the results of searches. A report of blocks says whose feeders a stop waits for. The previous program can ignore all of that.",
