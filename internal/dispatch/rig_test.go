@@ -141,6 +141,8 @@ type port struct {
 	freeAt                     time.Duration
 	// paced means that its readouts are taking a backlog from feeders that can wait.
 	paced bool
+	// ring is how long its readouts' memories last, if a noisy board makes that less than rigBuffer.
+	ring time.Duration
 	// owed is the seconds of work that it has still to do, and busy is the share of the recent time in which it has worked.
 	owed, busy float64
 }
@@ -315,6 +317,9 @@ func (r *rig) keep() {
 			p := &r.ports[i*r.machines/r.readouts]
 			if m.reports[i] = l; r.spillCost > 0 {
 				m.reports[i].Processor = p.busy
+			}
+			if p.ring > 0 {
+				m.reports[i].MemoryFill = min(1, l.MemoryFill*float64(rigBuffer)/float64(p.ring))
 			}
 			if p.paced {
 				m.reports[i].MemoryFill = 0
