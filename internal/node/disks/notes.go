@@ -59,10 +59,12 @@ type mount struct{ device, id uint64 }
 // mountOf returns the mount that a path is on, or would be on if it were made. It is zero if that cannot be told.
 func mountOf(path string) mount {
 	var stat unix.Statx_t
-	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &stat); err == nil {
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_MNT_ID, &stat)
+	if err == nil {
 		return mount{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Mnt_id}
 	}
-	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path) {
+	// Another store may have made the folder by now, so the second look is only for a link.
+	if _, notLink := os.Readlink(path); notLink != nil && errors.Is(err, fs.ErrNotExist) && path != filepath.Dir(path) {
 		return mountOf(filepath.Dir(path))
 	}
 	return mount{} // as for a link that leads nowhere

@@ -1,11 +1,13 @@
 package trial
 
 import (
+	"errors"
 	"math"
 	"strings"
 	"testing"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/summary"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -64,6 +66,40 @@ func TestAMoveIsJudgedByWhatTheSummariesWouldHold(t *testing.T) {
 		}
 		if !s.discards() && ((s.Rare() == "") != (c.rare == "") || !strings.Contains(s.Rare(), c.rare)) {
 			t.Errorf("%s: too rare to tell: %q", name, s.Rare())
+		}
+	}
+}
+
+// summaryOf is a judgement that fires the first line, with a table of one column. With no values it is a rejection.
+func summaryOf(values ...float64) judge.Judged {
+	if len(values) == 0 {
+		return judge.Judged{}
+	}
+	return judge.Judged{Verdict: parcel.Verdict{Outcome: parcel.Outcome{Fired: parcel.SetOf(0)}}, Summary: summary.AppendTable(summary.Begin(nil, 0), 0, 1, values)}
+}
+
+func TestAMoveIsJudgedByAllTheRowsAndNumbersThatItLoses(t *testing.T) {
+	nan := math.NaN()
+	for name, c := range map[string]struct {
+		first, second []float64 // what two events of five rows each become
+		refusal       string
+	}{
+		"fewer rows":                 {[]float64{1, 2, 3}, []float64{1, 2, 3}, ""},
+		"fewer rows in fewer events": {[]float64{1, 2, 3}, nil, "all rows from 1000 to 300"},
+		"mostly zeros":               {[]float64{0, 0, 0, 0, 1}, []float64{0, 0, 0, 0, 0}, ""},
+		"mostly no numbers":          {[]float64{nan, nan, nan, nan, 1}, []float64{nan, nan, nan, nan, nan}, "numbers from 1000 to 100"},
+	} {
+		s := Shift{Events: 200, Tables: []KeptTable{{
+			AllRows: Yield{Of: "all rows"}, Values: make([]Yield, 1), Finite: []Yield{{Of: "numbers"}}, columns: make([][2]int, 1),
+		}}}
+		for range 100 {
+			was := summaryOf(1, 2, 3, 4, 5)
+			if err := errors.Join(s.addSummaries(was, summaryOf(c.first...)), s.addSummaries(was, summaryOf(c.second...))); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if s.discards() != (c.refusal != "") || !strings.Contains(s.Gross(), c.refusal) {
+			t.Errorf("%s: discards is %t, for %q", name, s.discards(), s.Gross())
 		}
 	}
 }

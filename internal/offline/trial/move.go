@@ -194,12 +194,12 @@ func (t *menuTrial) try(ctx context.Context, run ids.Run, stream string, s *samp
 var errFailing = errors.New("the new menu's algorithms keep failing")
 
 func (t *menuTrial) judge(ctx context.Context, recorded judge.Case, payloads *runPayloads) error {
-	under := func(m *menu.Menu) judge.Case {
+	under := func(m, other *menu.Menu) judge.Case {
 		c := recorded
-		c.Menu = m.WithPayloads(payloads.complete(recorded.Menu.Payloads, m.Conditions, recorded.Block))
+		c.Menu = m.WithPayloads(payloads.complete(recorded.Menu.Payloads, overdue(m.Conditions, other.Conditions), recorded.Block))
 		return c
 	}
-	judged, err := t.replayer.JudgeAll(ctx, []judge.Case{under(t.before), under(t.after)})
+	judged, err := t.replayer.JudgeAll(ctx, []judge.Case{under(t.before, t.after), under(t.after, t.before)})
 	if err != nil {
 		return err
 	}

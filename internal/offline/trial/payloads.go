@@ -52,6 +52,21 @@ func (p *runPayloads) latest(name string, block uint64) (_ conditions.Payload, i
 	return conditions.Payload{Name: name, Hash: earlier.Hash}, false
 }
 
+// overdue returns a menu's rules as if the wait had run out for each payload whose fallback the other menu changes. A job
+// may be dead already, and then the fallbacks decide.
+func overdue(rules, others []conditions.Rule) []conditions.Rule {
+	rules = slices.Clone(rules)
+	for i, rule := range rules {
+		differs := func(o conditions.Rule) bool {
+			return o.Name == rule.Name && o.FallbackToDefault != rule.FallbackToDefault
+		}
+		if rule.FallbackAfter > 0 && slices.ContainsFunc(others, differs) {
+			rules[i].Wait = false
+		}
+	}
+	return rules
+}
+
 // complete adds stage two's payloads under some rules to those with which an event of a block was recorded. The previous
 // payload stands in for one that the block still waits for.
 func (p *runPayloads) complete(recorded conditions.Sets, rules []conditions.Rule, block uint64) conditions.Sets {

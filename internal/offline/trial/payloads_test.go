@@ -63,6 +63,25 @@ func TestAMoveIsTriedWithThePayloadThatEachBlockWouldGet(t *testing.T) {
 	}
 }
 
+func TestAChangeOfFallbackIsTriedOnBlocksThatStillWait(t *testing.T) {
+	payloads, err := readPayloads(t.Context(), &archive.Reader{Ledger: calibrated{}}, 9)
+	if err != nil {
+		t.Fatal(err)
+	}
+	previous := conditions.Rule{Name: "gain", ReadIn: [2]bool{false, true}, Wait: true, FallbackAfter: time.Hour}
+	toDefault := previous
+	toDefault.FallbackToDefault = true
+	for _, c := range []struct {
+		own, other conditions.Rule
+		want       string
+	}{{toDefault, previous, ""}, {previous, toDefault, "late"}, {toDefault, toDefault, "late"}} {
+		rules := overdue([]conditions.Rule{c.own}, []conditions.Rule{c.other})
+		if got := payloads.complete(conditions.Sets{}, rules, 59).HashIn(2, "gain"); got != c.want {
+			t.Errorf("%+v gives the payload %q", c, got)
+		}
+	}
+}
+
 func TestASampleSaysWhichBlockEachEventIsOf(t *testing.T) {
 	run := archivetest.Example(t)
 	s := &sample{left: moveEvents, take: func(c judge.Case, _ parcel.Verdict, _ string) error {
