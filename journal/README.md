@@ -72,6 +72,8 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [decisions-are-the-record.md](decisions-are-the-record.md): Why closed blocks alone say where a mask or menu began.
 - [commands-wait-for-evidence.md](commands-wait-for-evidence.md): Commands wait for evidence of where the beam is.
 - [every-node-keeps-the-time.md](every-node-keeps-the-time.md): A new leader asks the other nodes for the beam time.
+- [failures-of-full-runs.md](failures-of-full-runs.md): The cause of each failure in a full run of CI.
+- [checks/ends-spares-and-evidence.md](checks/ends-spares-and-evidence.md): The testers' open finds and leads, and their verdicts on changed tests.
 - [one-rule-for-a-fills-end.md](one-rule-for-a-fills-end.md): Why no clock ends a fill, and how an unattended site still takes the next one.
 - [giving-up-together.md](giving-up-together.md): Why the readouts give up on their feeders in three steps, and why only an operator ends the wait for the rest.
 - [unknown-is-not-unfed.md](unknown-is-not-unfed.md): When a fill may end without its feeders, and what they are asked for afterwards.
@@ -243,6 +245,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-fill-began-behind-its-mirrors.md](bugs/a-fill-began-behind-its-mirrors.md): A fill began before the nodes could hear of it.
 - [a-fill-stops-a-live-run.md](bugs/a-fill-stops-a-live-run.md): A fill on one machine of a live site stopped its run.
 - [a-flipped-bit-in-a-transfers-manifest.md](bugs/a-flipped-bit-in-a-transfers-manifest.md): One flipped bit in a transfer's manifest gave wrong answers.
+- [a-folder-was-noted-as-a-mounted-disk.md](bugs/a-folder-was-noted-as-a-mounted-disk.md): A store noted its ordinary folder as a mounted disk.
 - [a-follower-and-a-new-menu.md](bugs/a-follower-and-a-new-menu.md): A following export mishandled a new menu.
 - [a-follower-gave-up-on-a-payload.md](bugs/a-follower-gave-up-on-a-payload.md): A follower gave up on a payload in an outage.
 - [a-forced-stop-ended-readouts-apart.md](bugs/a-forced-stop-ended-readouts-apart.md): A forced stop ended the readouts at different IDs.

@@ -17,4 +17,6 @@ No trial can tell wrong values from better ones, so a constant that only scales 
 
 **Tests.** `TestAMoveIsJudgedByWhatTheSummariesWouldHold` and `TestAMoveThatDropsAKeptColumnKeepsLess`.
 
+**What the first fix missed.** Its tester had a threshold leave 56% of the events with 56% of their rows, and a constant turn 99% of a column into NaN. Both moves passed. All of a line's rows now count too, and so do a column's finite values. The test is `TestAMoveIsJudgedByAllTheRowsAndNumbersThatItLoses`.
+
 **Cost.** The trial decodes two summaries for each event. A move that changes a kept table of a rare line now needs `--accept-rare`.

@@ -10,4 +10,6 @@
 
 **Tests.** `TestAMoveIsTriedWithThePayloadThatEachBlockWouldGet`, `TestASampleSaysWhichBlockEachEventIsOf` and a case of `TestOnlyALineWithANewRequirementOrOtherCodeMayNarrow`. The first two cannot be built against the old code, so it was the tester's two scripts that showed the failure.
 
+**What the first fix missed.** A change of fallback passed if it was given before the wait had run out. Each menu's own fallback is now tried then, as `TestAChangeOfFallbackIsTriedOnBlocksThatStillWait` shows. The sample is still the first 10,000 events, so a job that died after those hides the loss. That is open. A sample spread over the blocks would cure it, but no such reader has been written.
+
 **Cost.** Three more calls to control for each sample, and the algorithms are set up once for each payload in it.

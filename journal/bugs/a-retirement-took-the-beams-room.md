@@ -11,3 +11,5 @@
 **Test.** `TestANodeWhoseRoomOrPowerTheBeamNeedsIsNotRetired`. It cannot be built against the old code, so it was the tester's script that showed the failure.
 
 **Cost.** During a fill, a store that works cannot be retired while the others' buffer is past the prescales' mark.
+
+**Still open.** The fix's tester retired two of four farm nodes in a row at a load of 61%. `checkLoad` divided the load of four nodes by the share 2/3, since an estimate does not say how many nodes it was measured with.
