@@ -50,7 +50,7 @@ One schedule of the record's checker kills the whole farm together with the lead
 
 The next tester passed stuck boards in four more ways: [fetched last](bugs/a-stuck-board-passed-when-fetched-last.md), [in trains](bugs/a-stuck-board-passed-in-trains.md), [with older farm nodes](bugs/a-stuck-board-passed-with-older-farm-nodes.md) and [sparse in a backlog](bugs/a-sparse-board-passed-in-a-backlog.md). Each time a stretch had samples, but too few comparisons of one board for the rule to object, and that silence passed for evidence.
 
-Now `watches` decides which half seconds count, and `vouched` waits for the others as it does for lost samples. Each board must have changed, or have been compared once in each 250 ms or in every second event. At that rate a busy board is missed within the 2 s that are bridged anyway. A block is not bridged at all if its few samples speak against a busy board.
+Since `61ccb239`, `watches` decides which half seconds count, and `vouched` waits for the others as it does for lost samples. Each board must have changed, or have been compared once in each 250 ms or in every second event. At that rate a busy board is missed within the 2 s that are bridged anyway. A block is not bridged at all if its few samples speak against a busy board.
 
 That rule alone would leave a sound site in trains unchecked, so the farm gives more evidence. It makes up for the samples of gaps, spaces landmarks by ID, and searches for the hits of resting boards.
 
