@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/control/membership"
+	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -167,10 +168,10 @@ const longestWaitForBacklog = 10 * time.Second
 func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, now time.Time) error {
 	holder, buffer := l.roster.pulses([]ledger.Member{{Node: at}})[0], l.site.ReadoutBuffer
 	if l.roster.Late(holder, now) {
-		if byPerson || holder.Heartbeat == nil || now.Sub(holder.At) >= l.roster.LateAfter+min(holder.Backlog-buffer, longestWaitForBacklog) {
+		if byPerson || now.Sub(cmp.Or(holder.At, l.roster.Began)) >= l.roster.LateAfter+l.waitForBacklog(lg, holder) {
 			return nil
 		}
-		return fmt.Errorf("%s at %s has a backlog in its spill, and may be restarting; if it will not be back, give `kestrel node move`", at.Name(), at.DataAddr())
+		return fmt.Errorf("%s at %s may have a backlog in its spill, and may be restarting; if it will not be back, give `kestrel node move`", at.Name(), at.DataAddr())
 	}
 	switch {
 	case holder.Heartbeat == nil, holder.Opening, byPerson && (len(lg.Orders().Open) > 0 || len(holder.Leftovers) > 0):
@@ -179,6 +180,25 @@ func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, no
 		return fmt.Errorf("%s at %s may have the only copy of its backlog; keep it running and fed until that is built", at.Name(), at.DataAddr())
 	}
 	return nil
+}
+
+// waitForBacklog returns how much longer a late holder is waited for. If this leader has never heard it, the other readouts
+// speak for it, since all release the same events. If none has, any open fill may have a backlog.
+func (l *leader) waitForBacklog(lg *ledger.Ledger, holder health.Pulse) time.Duration {
+	backlog, known := l.roster.backlogOf(holder)
+	if !known && len(lg.Orders().Open) > 0 {
+		return longestWaitForBacklog
+	}
+	return min(backlog-l.site.ReadoutBuffer, longestWaitForBacklog)
+}
+
+func (r *roster) backlogOf(readout health.Pulse) (backlog time.Duration, known bool) {
+	if readout.Heartbeat != nil {
+		return readout.Backlog, true
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.firstBacklog, r.firstBacklogKnown
 }
 
 // claimants lists the wanted processes that are calling, and that control has turned down.

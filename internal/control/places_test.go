@@ -281,3 +281,47 @@ func TestASitesOnlyReadoutGetsItsPlaceBackFromAnUncabledSpare(t *testing.T) {
 	}
 	openbug.Expect(t, got == "spare", "only other readouts' beam shows that a spare has no cables")
 }
+
+func TestANewLeaderTakesAnUnheardHoldersBacklogFromTheOtherReadouts(t *testing.T) {
+	for name, c := range map[string]struct{ backlog, wait time.Duration }{
+		"no backlog":     {0, 0},
+		"a long backlog": {time.Hour, longestWaitForBacklog},
+	} {
+		d := newDoor(t)
+		spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true, Refused: true, Fed: true}
+		spare.Node.Host = "spare"
+		neighbour := &nodeapi.Heartbeat{Node: d.site.Nodes[1]}
+		knock := func(span time.Duration) (at string) {
+			for range span / time.Second {
+				neighbour.Backlog = c.backlog + d.now.Sub(d.roster.Began) // the farm waits for the holder
+				at = d.knock(time.Second, neighbour, spare)
+			}
+			return at
+		}
+		if early, late := knock(c.wait+time.Second), knock(time.Second); early == "spare" || late != "spare" {
+			t.Errorf("with %s, the readout is at %s after %v, and at %s a second later", name, early, c.wait+time.Second, late)
+		}
+	}
+}
+
+func TestANewLeaderThatHearsNoReadoutWaitsForTheHolderOfAnOpenFill(t *testing.T) {
+	c := newCluster(t)
+	c.startRun()
+	running, began := c.servers[2].leader.Load(), time.Now()
+	l := &leader{site: running.site, roster: newRoster(len(c.site.Nodes), began)}
+	running.apply(func(lg *ledger.Ledger, _ time.Time) {
+		for wait, leaves := range map[time.Duration]bool{longestWaitForBacklog - time.Second: false, longestWaitForBacklog: true} {
+			if err := l.checkLeaving(lg, c.site.Nodes[0], false, began.Add(l.roster.LateAfter+wait)); (err == nil) != leaves {
+				t.Errorf("once the holder is %v late: %v", wait, err)
+			}
+		}
+	})
+}
+
+func TestAPlaceDoesNotFollowARestartedFeederAwayFromAShortBacklog(t *testing.T) {
+	d, old, spare := lendPlace(t)
+	spare.Fed, spare.Backlog = true, d.site.ReadoutBuffer*2/5
+	d.knock(time.Second, spare)
+	old.Fed, spare.Fed = true, false
+	openbug.Expect(t, d.knock(time.Second, spare, old) != "spare", "a move counts on the feeder to send a short backlog again, which a restarted one cannot")
+}

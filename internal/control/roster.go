@@ -29,6 +29,9 @@ type roster struct {
 	siteCalls callSeries
 	// Some readout's heartbeats have shown new fragments from beamSince to beamUntil, with no break longer than lateAfter.
 	beamSince, beamUntil time.Time
+	// firstBacklog is the longest backlog that a readout had when this leader began, if firstBacklogKnown.
+	firstBacklog      time.Duration
+	firstBacklogKnown bool
 }
 
 func newRoster(nodes int, now time.Time) *roster {
@@ -47,6 +50,9 @@ func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {
 	}
 	if last := r.nodes[beat.Node.Name()]; beat.Opening && last.Heartbeat != nil { // its spill is as the last process left it
 		beat.Backlog = last.Backlog
+	}
+	if last := r.nodes[beat.Node.Name()]; beat.Node.Role == site.Readout && !beat.Opening && (last.Heartbeat == nil || last.Opening) {
+		r.firstBacklog, r.firstBacklogKnown = max(r.firstBacklog, beat.Backlog-now.Sub(r.Began)), true
 	}
 	if beat.Node.Role == site.Readout || beat.Node.Role == site.Farm {
 		r.siteCalls = r.extended(r.siteCalls, now)

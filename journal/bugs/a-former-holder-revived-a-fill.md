@@ -11,3 +11,5 @@ A readout that had lost its place in a cut welcomed a new feeder to a fill that 
 **Test.** `TestAReadoutThatLosesItsPlaceWhileItRunsOffersItsFillNoLonger`.
 
 **Cost.** None.
+
+**Still open.** The refusal is not on disk. The tester of the places cut the power, and a former holder that booted before control revived the fill again (`revive.py`; `TestAReadoutThatWasTurnedAwayOffersNoFillAfterAPowerCut`). To mend that takes a stored field.

@@ -16,4 +16,8 @@ With the farm down for 14 s, one reset of a feeder's connection moved the place 
 
 **Cost.** A holder that dies with a backlog longer than `readout_buffer` is replaced up to 10 s later, since control cannot tell it from one that restarts. Any other is replaced as quickly as before. A holder with the previous program reports no backlog, and is left as before.
 
-**Still open.** A holder that returns after the wait loses its backlog. To mend that, builders would have to fetch one readout's events from two machines.
+**Under a new leader.** The tester of the places killed control's leader together with the holder, and about 3,290 events were incomplete (`backlog.py`). The backlog was only in the old leader's memory, and a holder that had never been heard counted as having none. All readouts release the same events, so a new leader now takes the longest backlog that the others first report, less its own time in office. If it hears none while a fill is open, it waits the whole 10 s. To wait that long in every case was rejected on paper, since a rack that died with no backlog would cost up to 10 s more of beam. The estimate includes the beam of the election, so a spare may wait that much longer. A site whose only readout dies with the leader pays the whole wait. The tests are `TestANewLeaderTakesAnUnheardHoldersBacklogFromTheOtherReadouts` and `TestANewLeaderThatHearsNoReadoutWaitsForTheHolderOfAnOpenFill`.
+
+**Still open.** A running holder's short backlog is lost if the feeder restarts and dials a former holder, since that feeder cannot send it again (`feeder_restart.py`, 1,753 events; `TestAPlaceDoesNotFollowARestartedFeederAwayFromAShortBacklog`). No heartbeat says what a feeder can send again, and to wait for an empty backlog would hold up every feeder that can.
+
+A holder that returns after the wait loses its backlog. To mend that, builders would have to fetch one readout's events from two machines.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -82,4 +83,19 @@ func TestAReadoutThatLosesItsPlaceWhileItRunsOffersItsFillNoLonger(t *testing.T)
 			t.Errorf("the dispatcher still calls: %v; it offers the fill: %v; it is ousted: %v", stillCalled, offers, f.Ousted())
 		}
 	}
+}
+
+func TestAReadoutThatWasTurnedAwayOffersNoFillAfterAPowerCut(t *testing.T) {
+	fill := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}
+	orders, now := model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}}, fill.Start
+	config := Config{Self: site.Node{Role: site.Readout}, Buffer: 2 * time.Second, Buffers: &restarted{}}
+	f := New(now, config, State{Orders: orders, Fills: []Fill{{Fill: fill}}})
+	f.TurnedAway(now)
+	f = New(now, config, f.state)
+	for range 100 {
+		now = now.Add(StepEvery)
+		f.Step(now)
+	}
+	_, offers := f.StopOf(now, 1)
+	openbug.Expect(t, offers, "control's refusal is not on disk, so a former holder that boots before control takes marks for an ended fill")
 }
