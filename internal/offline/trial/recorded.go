@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -35,9 +36,15 @@ type sample struct {
 	suits func(was *menu.Menu) bool
 	// debug takes events in debug too. A move leaves them out, since not all of their lines judged them.
 	debug bool
-	// inFiles has, by fill, the events of the raw files so far. An event is in the file of every stream that has saved it.
-	inFiles map[ids.Fill]ids.Set
+	// inFiles has the events of the raw files so far. An event is in the file of every stream that has saved it.
+	inFiles map[exportedFill]ids.Set
 	biased  bool // some event was not saved to its stream by a blind line
+}
+
+// exportedFill is a fill in one folder of raw files. A file does not name its site, and another site's fill may have the same number.
+type exportedFill struct {
+	folder string
+	number ids.Fill
 }
 
 // choose picks the first saved or parked events among those offered, up to the limit. They are all of one stream, or
@@ -161,7 +168,7 @@ func following(ctx context.Context, reader *archive.Reader, c *archive.Contents,
 
 func (s *sample) readFiles(ctx context.Context, paths []string) error {
 	var menus menu.Cache
-	s.inFiles = map[ids.Fill]ids.Set{}
+	s.inFiles = map[exportedFill]ids.Set{}
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(archive.BlocksAtOnce())
 	for _, path := range paths {
@@ -188,10 +195,11 @@ func (s *sample) readFile(ctx context.Context, reading *errgroup.Group, menus *m
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}
-	earlier := s.inFiles[reader.Sheet.Fill]
+	fill := exportedFill{filepath.Dir(path), reader.Sheet.Fill}
+	earlier := s.inFiles[fill]
 	chosen := s.choose(was, reader.Header.Stream, &reader.Sheet, reader.Sheet.Held().Minus(earlier))
 	earlier.AddSet(chosen)
-	s.inFiles[reader.Sheet.Fill] = earlier
+	s.inFiles[fill] = earlier
 	reading.Go(func() error {
 		if err := errors.Join(s.read(ctx, judge.Case{Menu: was, Boards: reader.Header.Boards}, reader.Header.Stream, &reader.Sheet, chosen, reader.Events), file.Close()); err != nil {
 			return fmt.Errorf("%s: %w", path, err)

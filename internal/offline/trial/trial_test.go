@@ -150,6 +150,13 @@ func TestFileOfBlindEventsIsUnbiased(t *testing.T) {
 	if r, err := Files(t.Context(), nil, Menus{Tried: m}, []string{path, path}, 10); err != nil || r.Events != 4 {
 		t.Errorf("with each event in two files, got %v and\n%s", err, r)
 	}
+	otherSite := filepath.Join(t.TempDir(), "0.raw")
+	if err := os.WriteFile(otherSite, []byte(file.String()), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := Files(t.Context(), nil, Menus{Tried: m}, []string{path, otherSite}, 10); err != nil || r.Events != 8 {
+		t.Errorf("with the same IDs in another site's export, got %v and\n%s", err, r)
+	}
 }
 
 func TestATrialGivesTheSameBitsEachTime(t *testing.T) {
