@@ -271,7 +271,7 @@ func runState(r model.RunInfo) string {
 		return "end unknown"
 	case r.Drained:
 		return "done"
-	case r.AwaitsFeeders:
+	case r.AwaitsFeeders && !r.Forced:
 		return "awaits feeders"
 	case r.Ended:
 		return "draining"

@@ -71,13 +71,14 @@ func feedersAwaitedAlarm(o *observation) {
 			names = append(names, n.Name)
 		}
 	}
-	message := fmt.Sprintf("The last blocks of run %d stay open until its feeders have reached the stop", o.Run.Number)
+	message := fmt.Sprintf("The last blocks of run %d stay open until its feeders have reached the stop, and their events are built", o.Run.Number)
+	action := "No feeder of a running readout is silent, so wait. If a readout is gone for good, mask its boards or give `kestrel run stop --force`."
 	if len(names) > 0 {
 		message += ". Nothing comes from those of " + someOf(names)
+		action = "Start the feeders, and they send what they hold. If they are gone for good, mask their boards, give `kestrel run stop --force` or start the next fill."
 	}
 	o.raise(model.Alarm{
-		Name: "feeders_awaited", Severity: model.Warning, Message: message, Parties: model.Parties(model.PartyFeeder, names...),
-		Action: "Start the feeders, and they send what they hold. If they are gone for good, mask their boards, give `kestrel run stop --force` or start the next fill.",
+		Name: "feeders_awaited", Severity: model.Warning, Message: message, Parties: model.Parties(model.PartyFeeder, names...), Action: action,
 	})
 }
 

@@ -35,5 +35,7 @@ func TestARunThatAwaitsItsFeedersNamesTheCommandThatEndsTheWait(t *testing.T) {
 			text = alarm.Message + alarm.Action
 		}
 	}
-	r.says(text, "run 1 stay open", "run stop --force")
+	if r.says(text, "run 1 stay open", "run stop --force"); strings.Contains(text, "Start the feeders") {
+		t.Errorf("with no feeder silent, the alarm says %q", text)
+	}
 }

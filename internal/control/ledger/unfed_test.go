@@ -297,3 +297,30 @@ func TestANewLeaderLetsTheNextStartBeRepeatedAtEitherSiteVersion(t *testing.T) {
 		}
 	}
 }
+
+// The rest of the backlog may lie in the fill's last block alone, which the ledger adds only when the fill has settled.
+func TestABacklogThatAStartHasLeftInTheSpillsIsNotClosedAsDeadTime(t *testing.T) {
+	for _, released := range []uint64{40, 100} {
+		r := fedAt(t, siteversion.Fourth)
+		r.standStill()
+		r.park(span(0, released), 1, 3)
+		for range 2 {
+			if _, err := r.StartRun("op", userapi.StartRun{Block: time.Second, External: true}, nil, r.clock); !errors.Is(err, rpc.ErrNotReady) {
+				t.Fatal(err)
+			}
+			r.pass(20 * time.Second)
+		}
+		r.readoutsUnheard = true
+		rest := &nodeapi.SpilledEnd{Released: released, Last: []model.BlockCut{{Block: 1, First: 100, End: 150}}}
+		_, err := r.ReportBlocks(nodeapi.BlockReport{Fill: 1, Total: 2, Front: model.Front{NextID: 150}, Spilled: rest}, r.clock)
+		r.must(err)
+		for range 30 {
+			r.readoutsSay(nodeapi.Heartbeat{Leftovers: []ids.Fill{1}, FillsEnded: 1})
+			r.pass(time.Second)
+		}
+		r.judgedFrom()
+		if late := r.Orders().LateFill(1); late == nil || late.Released != released || late.End != 150 || r.Runs()[0].Damaged > 0 || r.Runs()[0].Ended {
+			t.Errorf("the readouts are told %+v, and the run is %+v", late, r.Runs()[0])
+		}
+	}
+}

@@ -104,9 +104,10 @@ func (l *lead) awaitsMask(now time.Time, readout int) bool {
 // silence is how long a readout has not answered this dispatcher, or else no builder.
 func (p *peer) silence(now time.Time) time.Duration { return max(now.Sub(p.heard), now.Sub(p.reached)) }
 
-// callsForMask reports whether waiting much longer for a silent readout would lose events.
+// callsForMask reports whether waiting much longer for a silent readout would lose events, or defy a forced stop.
 func (l *lead) callsForMask(now time.Time, readout int, spillFill, memoryFill float64) bool {
-	return l.peers[readout].silence(now).Seconds() >= maskAt*l.grace().Seconds() && (memoryFill >= maskAt*memoryPressed || spillFill >= maskAt*spillPressed)
+	pressed := memoryFill >= maskAt*memoryPressed || spillFill >= maskAt*spillPressed
+	return pressed && l.peers[readout].silence(now).Seconds() >= maskAt*l.grace().Seconds() || l.forcedPast(now, readout)
 }
 
 // endedAlone reports whether a readout's feeders have ended a fill that goes on without it.
@@ -130,7 +131,7 @@ func (l *lead) dead(now time.Time, t *tracker, readout int) (_ nodeapi.DeadReado
 			missed = max(missed, time.Duration(min(float64(t.vote.NextID-f.NextID)/max(t.rate.perS, 1)*float64(time.Second), float64(t.vote.BeamNs))))
 		}
 		// The farm has taken all that the readout had, so it is not the farm that holds its feeder back.
-		unfed := (p.givenUp || f.Ended) && missed > l.stuckAfter() && s.firstUnreleased() >= f.NextID
+		unfed := (p.givenUp || f.Ended) && missed > l.stuckAfter() && s.fill.firstUnreleased() >= f.NextID
 		return nodeapi.DeadReadout{Index: readout, For: missed, Unfed: true}, unfed
 	}
 	spillFill, memoryFill := l.fullest(now, t, t.pressureAtEnd(now))

@@ -16,7 +16,7 @@ const (
 	// A spill that takes nothing counts as spillPressed once its readout's memory is this full.
 	unspilledPressed = 0.55
 	// endedWaitsFor is how long events that cannot be spilled wait for a silent readout at a fill's end, before its mask is
-	// asked for. If no feeder is waited for, they are then built without it.
+	// asked for. If no feeder is waited for, they are then built without it. After a forced stop, so are spilled events.
 	endedWaitsFor = 30 * time.Second
 	// mostUnnoticed is how long a stuck readout may go without an alarm, however large the buffer.
 	mostUnnoticed = 2 * time.Second
@@ -182,7 +182,7 @@ func (l *lead) judgePeers(now time.Time) {
 		}
 		switch p.excused = stuck && l.masked(current, i); {
 		case t == nil:
-			p.givenUp = p.givenUp && l.silent(now, i)
+			p.givenUp = (p.givenUp || sure && l.forcedPast(now, i)) && l.silent(now, i)
 		case !stuck:
 			p.givenUp = p.givenUp && (l.behind(t, i) && !t.readouts[i].Ended || p.answered.IsZero())
 		case p.excused && t.late != nil: // no later mask reaches an ended fill, so only this lets it go on
@@ -190,10 +190,17 @@ func (l *lead) judgePeers(now time.Time) {
 		case l.session.dispatcher.Carrying(l.session.beamTime(now)): // it is still sending fragments, and only its answers or its newest marks are late
 		case l.servesBuilders(now, i):
 		case !p.givenUp && !p.excused && len(l.session.builders) > 0:
-			p.givenUp = sure && (memoryFill >= memoryPressed || spillFill >= spillPressed && l.stuck(graceAgo, t, i) && !l.awaitsMask(now, i))
+			due := spillFill >= spillPressed || l.forcedPast(now, i)
+			p.givenUp = sure && (memoryFill >= memoryPressed || due && l.stuck(graceAgo, t, i) && !l.awaitsMask(now, i))
 		}
 	}
 	l.regardPeers(now, t, spillFill, memoryFill)
+}
+
+// forcedPast reports whether a forced stop has ended the open fill's wait for a readout. One that only restarts is still waited for.
+func (l *lead) forcedPast(now time.Time, readout int) bool {
+	open := l.node.orders.Open
+	return len(open) > 0 && open[0].Forced && l.peers[readout].silence(now) >= endedWaitsFor
 }
 
 // servesBuilders reports whether a readout that seems stuck is only slow. Its answers may be queued behind fragments at a
@@ -208,10 +215,10 @@ func (l *lead) servesBuilders(now time.Time, readout int) bool {
 // hopeful reports whether spilled events should still wait for a readout for which the live beam no longer waits.
 // Spilled events hold nothing up, and building them without the readout would let a short delay spoil the whole spill.
 // They wait however full the spills are, since the room that they take could go only to events that lack the readout too.
-// This holds after a stop too, so the fill then ends only once the readout is back, masked or recorded as absent.
-func (l *lead) hopeful(t *tracker) bool {
+// This holds after a stop too, so the fill then ends only once the readout is back, masked or recorded as absent, or by force.
+func (l *lead) hopeful(now time.Time, t *tracker) bool {
 	for i, p := range l.peers {
-		if p.givenUp && !l.masked(t, i) && !l.absent(i) {
+		if p.givenUp && !l.masked(t, i) && !l.absent(i) && !l.forcedPast(now, i) {
 			return l.node.Dispatch.SpillBytes > 0
 		}
 	}

@@ -80,8 +80,9 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 		return report
 	}
 	report.Wait = l.feederWait(now, t)
-	if report.Late = l.followed(t).late; !settled {
-		closed = min(closed, uint64(v.BeamNs/int64(v.Block))) // a short block may yet grow
+	full, spilled := min(closed, uint64(v.BeamNs/int64(v.Block))), !settled && l.onlySpilledLeft(t)
+	if report.Late = l.followed(t).late; !settled && !spilled {
+		closed = full // a short block may yet grow
 	}
 	for block := t.report.next; block < closed && len(report.Blocks) < nodeapi.MaxBlockCuts; block++ {
 		outage, known := l.hadOutage(t, block)
@@ -93,9 +94,12 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 			Block: block, First: v.Boundaries[block], End: v.Boundaries[block+1], Menu: menu, Outage: outage,
 		})
 	}
-	report.Ended = settled && t.report.next+uint64(len(report.Blocks)) >= report.Total
-	if report.Ended {
+	complete := t.report.next+uint64(len(report.Blocks)) >= report.Total
+	if report.Ended = settled && complete; report.Ended {
 		report.Unfed = t.builtUnfed()
+	} else if spilled && complete {
+		at := min(full-min(t.report.next, full), uint64(len(report.Blocks)))
+		report.Blocks, report.Spilled = report.Blocks[:at], &nodeapi.SpilledEnd{Released: t.firstUnreleased(), Last: report.Blocks[at:]}
 	}
 	for i := range t.readouts {
 		if f := &t.readouts[i]; report.Ended && f.Ended && f.Outvoted {
@@ -137,13 +141,21 @@ func (l *lead) hearsMarks(now time.Time, t *tracker) bool {
 // that has a say and is waited for must know that and have the fill's end on its disk. A readout whose disk fails is excused if
 // another readout has the end on disk. At least one must remember it, or a restart would take the fill up again.
 func (l *lead) settled(t *tracker) bool {
-	if !t.drained() {
-		return false
-	}
+	return t.drained() && l.endIsSaved(t, func(f *follower) bool { return len(t.released.Minus(f.Released)) == 0 })
+}
+
+// onlySpilledLeft reports whether the ledger may end a fill that is not drained. Another fill would need the readouts'
+// memory, and a readout that is outvoted would drop its part of an ended fill.
+func (l *lead) onlySpilledLeft(t *tracker) bool {
+	return t.vote.Ended && !t.drained() && l.endIsSaved(t, func(f *follower) bool { return f.Load.Age == 0 && !f.Outvoted })
+}
+
+// endIsSaved reports whether every readout that has a say and is waited for has saved a fill's end, or is excused, and is ready.
+func (l *lead) endIsSaved(t *tracker, ready func(*follower) bool) bool {
 	remembered := slices.ContainsFunc(t.readouts, func(f follower) bool { return f.synced })
 	for i := range t.readouts {
 		f := &t.readouts[i]
-		if ended := f.synced || f.unsaved && remembered; !f.Mute && !l.skipped(i) && (!ended || len(t.released.Minus(f.Released)) > 0) {
+		if ended := f.synced || f.unsaved && remembered; !f.Mute && !l.skipped(i) && (!ended || !ready(f)) {
 			return false
 		}
 	}

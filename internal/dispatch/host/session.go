@@ -144,7 +144,7 @@ func (s *session) tick(now time.Time) {
 		}
 		d.Load(at, i, load)
 	}
-	d.DeferBacklog = s.lead.hopeful(s.fill)
+	d.DeferBacklog = s.lead.hopeful(now, s.fill)
 	d.LookAhead = s.suspectsBoards()
 	s.orders = d.Tick(at, s.orders)
 	n.out.CallAll = d.ReleaseOverdue(at) || n.out.CallAll

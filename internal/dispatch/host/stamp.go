@@ -188,8 +188,7 @@ func (s *session) noteUnasked() {
 }
 
 // firstUnreleased is the lowest ID that may yet be given out.
-func (s *session) firstUnreleased() uint64 {
-	t := s.fill
+func (t *tracker) firstUnreleased() uint64 {
 	if len(t.vote.Boundaries) == 0 {
 		return 0
 	}
@@ -204,14 +203,14 @@ func (s *session) notNeeded(readout int) bool {
 	if s.fill == nil {
 		return model.AllMasked(s.lead.node.Readouts[readout], s.lead.node.orders.Masked)
 	}
-	first := s.firstUnreleased()
+	first := s.fill.firstUnreleased()
 	masked, until := s.followed().masks.at(first)
 	return first >= s.unasked[readout] || until == never && model.AllMasked(s.lead.node.Readouts[readout], masked)
 }
 
 // neededMenus returns the menus that a slice may still be stamped with, and the texts of the newest.
 func (s *session) neededMenus() map[string][]byte {
-	boundaries, first := s.fill.vote.Boundaries, s.firstUnreleased()
+	boundaries, first := s.fill.vote.Boundaries, s.fill.firstUnreleased()
 	open := uint64(max(sort.Search(len(boundaries), func(i int) bool { return boundaries[i] > first }), 1) - 1)
 	menus, needed := s.followed().menus, map[string][]byte{}
 	var budget model.MenuBudget

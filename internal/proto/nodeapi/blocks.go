@@ -28,6 +28,17 @@ type BlockReport struct {
 	Unfed ids.Set `json:"unfed,omitempty"`
 	// Wait is set while a stopped fill waits for feeders.
 	Wait FeederWait `json:"wait,omitzero"`
+	// Spilled is set if the fill could be ended now, although it has events that are not built.
+	Spilled *SpilledEnd `json:"spilled,omitempty"`
+}
+
+// SpilledEnd says that the readouts have a fill's end on their disks, and that every event without a result is in their
+// spills. They would keep those events through another fill, and offer them as a model.LateFill.
+type SpilledEnd struct {
+	// Released is the first ID that may lack a result.
+	Released uint64 `json:"released,omitempty"`
+	// Last is the fill's last block if that is short, and so is not among the report's Blocks.
+	Last []model.BlockCut `json:"last,omitempty"`
 }
 
 // FeederWait says whose feeders have yet to reach a fill's stop.

@@ -63,6 +63,13 @@ func (en *Endings) ReportBlocks(report nodeapi.BlockReport, now time.Time) (uint
 	limit := f.Count() + nodeapi.MaxBlockCuts
 	var last *model.BlockCut
 	en.noteFront(f, report)
+	released := report.Front.NextID
+	if rest := report.Spilled; rest != nil && en.runControl.startIsOverdue(f) {
+		report.Ended, report.Blocks, released = true, slices.Concat(report.Blocks, rest.Last), rest.Released
+		if f.Advance(timeline.NextStart) {
+			en.fills.Save(f)
+		}
+	}
 	for _, cut := range report.Blocks {
 		if f.Ended || cut.Block != f.Count() || f.Count() == limit {
 			continue
@@ -78,7 +85,7 @@ func (en *Endings) ReportBlocks(report nodeapi.BlockReport, now time.Time) (uint
 		}
 	}
 	if report.Ended && !f.Ended && (report.Total <= f.Count() || last != nil) {
-		en.endFill(f, last, report)
+		en.endFill(f, last, released, report)
 	}
 	en.runControl.placeWaitingStop(f)
 	en.runControl.noteWait(f, report)
@@ -100,12 +107,18 @@ func (en *Endings) noteFront(f *timeline.Fill, report nodeapi.BlockReport) {
 	}
 }
 
-// endFill records the dispatcher's report that a fill is over, so that the next fill may start.
-func (en *Endings) endFill(f *timeline.Fill, last *model.BlockCut, report nodeapi.BlockReport) {
+// endFill records the dispatcher's report that a fill is over, so that the next fill may start. The IDs from released on
+// stay in the readouts' spills, and their blocks stay open.
+func (en *Endings) endFill(f *timeline.Fill, last *model.BlockCut, released uint64, report nodeapi.BlockReport) {
 	f.Advance(timeline.ReadoutsEnded)
-	f.Last, f.Released, f.Outvoted = last, &report.Front.NextID, report.Outvoted
+	f.Last, f.Released, f.Outvoted = last, &released, report.Outvoted
 	f.EndsAtBoundary = report.Total > 0 && time.Duration(report.Front.BeamNs) == time.Duration(report.Total)*f.Block
-	f.EndNs = report.Front.BeamNs
+	if released == report.Front.NextID {
+		f.EndNs = report.Front.BeamNs
+	} else {
+		en.history.Record("ledger", "backlog left", fmt.Sprintf("run %d: the events from ID %d to %d wait in the readouts' spills, since the next fill is to start, and are built once no fill is open",
+			timeline.CurrentOf(f.Runs).Number, released, report.Front.NextID-1))
+	}
 	if en.SiteVersion() >= siteversion.Third && !f.Forced { // a forced stop waits for no feeder
 		f.Unfed, f.FeedersAwaited = report.Unfed, f.OutsideClosedBlocks(report.Unfed) // those had their dead time while feeders were there
 	}

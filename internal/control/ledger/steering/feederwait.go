@@ -25,6 +25,8 @@ const (
 	// A start waits for at least startGrace, in which a feeder that is back can connect. It waits for feeders that go on
 	// sending until startPatience is over, which is half of the time for which a run control is advised to repeat its call.
 	startGrace, startPatience = 2 * time.Second, time.Minute
+	// buildPatience is how long a start waits for the farm to build a spilled backlog. It is less than `run start` waits by default.
+	buildPatience = 20 * time.Second
 )
 
 // feederWait is what this leader knows of the open fill's wait for its feeders.
@@ -70,13 +72,12 @@ func (rc *RunControl) noteWait(f *timeline.Fill, report nodeapi.BlockReport) {
 // on those feeders once none is sending. The error tells the caller to ask again.
 func (rc *RunControl) yieldToStart(who string, f *timeline.Fill) error {
 	w, run := &rc.wait, timeline.CurrentOf(f.Runs).Number
-	if f.Phase() == timeline.GivingUp || w.fill != f.Number || len(w.Readouts) == 0 {
-		return rpc.ErrNotReady.With("the last events of run %d are being built", run)
-	}
 	if rc.Now.Sub(w.lastAsked) > startPatience {
 		w.firstAsked = rc.Now
 	}
-	w.lastAsked = rc.Now
+	if w.lastAsked = rc.Now; f.Phase() == timeline.GivingUp || w.fill != f.Number || len(w.Readouts) == 0 {
+		return rpc.ErrNotReady.With("the last events of run %d are being built", run)
+	}
 	waited := rc.Now.Sub(w.firstAsked)
 	if (waited >= startGrace && w.StillFor >= idleAfter || waited >= startPatience) && f.Advance(timeline.NextStart) {
 		rc.fills.Save(f)
@@ -84,4 +85,9 @@ func (rc *RunControl) yieldToStart(who string, f *timeline.Fill) error {
 		rc.orders.ReviseForStop()
 	}
 	return rpc.ErrNotReady.With("run %d is taking what the feeders of %s still send; ask again, or give `kestrel run stop --force`", run, w.readouts())
+}
+
+// startIsOverdue reports whether the next fill has waited so long for the farm that a fill's spilled backlog must wait instead.
+func (rc *RunControl) startIsOverdue(f *timeline.Fill) bool {
+	return rc.wait.fill == f.Number && rc.wait.lastAsked.Sub(rc.wait.firstAsked) >= buildPatience
 }

@@ -22,7 +22,7 @@ type ending struct {
 	Last     *model.BlockCut   `json:"last,omitempty"`    // the readouts' last block, while settling
 	GivenUp  persist.PackedSet `json:"given_up,omitzero"` // blocks that are not to wait for more claims
 	// Released is the ID at which the dispatcher ended the fill, after releasing all IDs before it. The fill can reach
-	// further, if an earlier dispatcher had gone past that ID.
+	// further, if an earlier dispatcher had gone past that ID, or if the next fill could not wait for a spilled backlog.
 	Released *uint64 `json:"released,omitempty"`
 	// Unfed is as in nodeapi.BlockReport. It is stored from site version 3 on.
 	Unfed ids.Set `json:"unfed,omitempty"`

@@ -34,13 +34,16 @@ func (f *Fill) AwaitsLateIDs(now time.Time) bool {
 	return f.Settling && (held || f.LastRun().Late && now.Sub(f.LateHeard) < LateQuiet)
 }
 
-// HasGapPastEnd reports whether the fill's blocks or results reach past the readouts' end, and some IDs there have no
-// result. Only a readout that went past the end can supply those.
+// HasGapPastEnd reports whether the fill's blocks or results reach past Released, and some IDs there have no
+// result. Only a readout that still holds the fill can supply those.
 func (f *Fill) HasGapPastEnd() bool {
 	if !f.Settling || f.Released == nil {
 		return false
 	}
 	past := ids.Range{First: max(*f.Released, ids.Of(f.Span(), f.Claimed.Span()).Span().First), End: max(f.Span().End, f.Claimed.Span().End)}
+	if f.Last != nil {
+		past.First, past.End = min(past.First, max(*f.Released, f.Last.First)), max(past.End, f.Last.End)
+	}
 	return past.First < past.End && !f.Claimed.Covers(past)
 }
 

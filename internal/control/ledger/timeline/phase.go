@@ -16,7 +16,7 @@ const (
 	AwaitingFeeders
 	// GivingUp means that the readouts are to end the fill at their last marks, if their feeders go no further.
 	GivingUp
-	// Over means that the readouts have ended the fill.
+	// Over means that the readouts have ended the fill. Its events are built, or a start has left them in the spills for later.
 	Over
 )
 

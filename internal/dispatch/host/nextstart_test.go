@@ -1,0 +1,105 @@
+package host
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/proto/wire"
+)
+
+// spilled is a readout's buffer whose spill has taken all of the first fill.
+type spilled struct{ *machine }
+
+func (b spilled) Progress(fill ids.Fill, fromBlock uint64, count int) (wire.FillProgress, bool) {
+	p, open := b.machine.Progress(fill, fromBlock, count)
+	if fill == 1 {
+		p.Load.Oldest, p.Load.Age = p.NextID, 0
+	}
+	return p, open
+}
+
+// startsWithin repeats a start as a run control does, and reports whether the fill has started in time.
+func (r *rig) startsWithin(patience time.Duration) bool {
+	for began := r.now; r.now.Sub(began) < patience; r.run(100 * ms) {
+		if _, err := r.ledger.StartRun("op", userapi.StartRun{Menu: "a", Block: time.Second, External: true}, nil, r.now); err == nil {
+			return true
+		} else if !errors.Is(err, rpc.ErrNotReady) {
+			r.Fatal(err)
+		}
+	}
+	return false
+}
+
+// returnToABusyFarm has the feeders come back after the stop has returned. The farm builds none of what they bring.
+func returnToABusyFarm(t *testing.T, spilling int) *rig {
+	r := awaitFeeders(t)
+	for _, m := range r.machines[:spilling] {
+		m.duty.Buffers = spilled{m}
+	}
+	r.builder.held = true
+	r.stall(false)
+	r.run(time.Second)
+	return r
+}
+
+func TestASpilledBacklogIsBuiltAfterTheNextFillIfItWouldCostThatFill(t *testing.T) {
+	r := returnToABusyFarm(t, 3)
+	if r.startsWithin(15 * time.Second) {
+		t.Fatal("the farm had no time to build the backlog first")
+	} else if !r.startsWithin(10 * time.Second) {
+		t.Fatal("the next fill does not start")
+	}
+	r.builder.held = false
+	r.run(3 * time.Second)
+	r.elect()
+	r.run(time.Second)
+	stopped := r.ledger.Runs()[0]
+	if stopped.IDs.Len() < 4500 || stopped.Ended || !stopped.ForRunControl().Ended || r.ids(1, all).Covers(stopped.IDs) {
+		t.Errorf("during the next fill, %v are built of the run %+v", r.ids(1, all), stopped)
+	}
+	r.finish(2)
+	if r.wantAllWhole(1); !slices.Equal(r.ids(1, all), ids.Of(stopped.IDs)) {
+		t.Errorf("after the next fill, %v are built of %v", r.ids(1, all), stopped.IDs)
+	}
+}
+
+func TestTheNextStartWaitsForABacklogThatIsOnlyInMemory(t *testing.T) {
+	r := returnToABusyFarm(t, 2)
+	if r.startsWithin(30 * time.Second) {
+		t.Fatal("the next fill has started, and needs the memory")
+	}
+	if r.machines[2].duty.Buffers = (spilled{r.machines[2]}); !r.startsWithin(time.Second) {
+		t.Error("the next fill does not start once all is spilled")
+	}
+}
+
+func TestAForcedStopEndsTheWaitForADeadReadoutButNotForOneThatRestarts(t *testing.T) {
+	for _, spillFill := range []float64{0.1, 0.97} {
+		for _, restarts := range []bool{false, true} {
+			r := newRig(t, 3)
+			r.startRun()
+			r.run(time.Second)
+			r.kill(2)
+			r.run(3 * time.Second)
+			r.stopRun()
+			r.run(2 * time.Second)
+			for _, m := range r.machines[:2] {
+				m.duty.Buffers, m.spillFill = spilled{m}, spillFill
+			}
+			r.run(time.Second)
+			r.forceStop()
+			if r.run(10 * time.Second); restarts {
+				r.start(2)
+			}
+			r.run(endedWaitsFor)
+			if span := r.finish(1); span.Len() < 4000 || r.ids(1, without(2)).Has(firstID+2000) == restarts {
+				t.Errorf("with spills at %v, and a restart: %v, the run has %v, and %v lack the readout", spillFill, restarts, span, r.ids(1, without(2)))
+			}
+		}
+	}
+}
