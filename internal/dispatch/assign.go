@@ -59,6 +59,9 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 		return fromDead, d.dead[0]
 	}
 	again, fresh := d.queuesFor(b)
+	if len(d.Withheld) > 0 {
+		again, fresh = again.Minus(d.Withheld), fresh.Minus(d.Withheld)
+	}
 	if len(again)+len(fresh) == 0 {
 		return fromFresh, ids.Range{}
 	}

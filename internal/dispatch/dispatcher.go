@@ -122,6 +122,8 @@ type Dispatcher struct {
 
 	// DeferBacklog leaves spilled events where they are for now.
 	DeferBacklog bool
+	// Withheld is the IDs that are not given out for now, unless as dead time.
+	Withheld ids.Set
 	// LookAhead has a few of the newest events built out of turn, now and then. They show the present state of the boards.
 	LookAhead bool
 	lookAt    time.Duration // the earliest time for the next such slice

@@ -6,6 +6,7 @@ package host
 import (
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
@@ -30,4 +31,20 @@ func (l *lead) feederWait(now time.Time, t *tracker) (wait nodeapi.FeederWait) {
 		}
 	}
 	return wait
+}
+
+// withholdUnfed keeps from the builders the IDs for which a stopped fill's readout awaits a feeder. A mask may end that wait,
+// and a slice that had been given out before would be built without the mask. The readout's next marks bring the mask with them.
+func (s *session) withholdUnfed() {
+	l, t, d := s.lead, s.fill, s.dispatcher
+	var unfed ids.Set
+	for i := 0; t.waitsForFeeders() && i < len(t.readouts); i++ {
+		if f := &t.readouts[i]; f.heard && !f.Ended && !l.skipped(i) && !l.silent(s.now, i) && s.now.Sub(f.markedAt) > l.stuckAfter() {
+			unfed.Add(ids.Range{First: f.NextID, End: never})
+		}
+	}
+	if unfed.Minus(d.Withheld).Overlaps(ids.Range{End: t.vote.NextID}) {
+		s.orders = d.Recall(s.orders)
+	}
+	d.Withheld = unfed
 }

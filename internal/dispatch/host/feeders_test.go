@@ -190,3 +190,25 @@ func TestWithNoSpillAStopWaitsForFeedersThatReturnMinutesApart(t *testing.T) {
 	}
 	r.wantAllWhole(1)
 }
+
+// A readout with two feeders goes on as soon as it hears that the silent one is masked, and serves the slices that wait for it.
+func TestAMaskCoversEveryEventThatAwaitedAFeederAfterAStop(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.run(1500 * ms)
+	r.machines[1].stalled, r.builder.held, r.builder.heedsCancels = true, true, true
+	r.run(time.Second)
+	r.stopRun()
+	r.run(2 * time.Second)
+	reached := r.machines[1].fills[1].NextID
+	r.mask(true, 2)
+	r.run(10 * ms)
+	r.machines[1].stalled = false
+	r.run(200 * ms)
+	r.builder.held = false
+	r.finish(1)
+	unmasked := r.ids(1, func(b built) bool { return !b.Cover.Union(b.Setting.Masked).Has(2) })
+	if unmasked.Span().End > reached {
+		t.Errorf("the feeder fell silent at ID %d, and %v were built without its mask", reached, unmasked)
+	}
+}

@@ -106,6 +106,8 @@ type builder struct {
 	held       bool
 	laggards   []wire.Laggard
 	bufferFill float64
+
+	heedsCancels bool
 }
 
 func newRig(t *testing.T, readouts int) *rig { return newSite(t, readouts, 0) }
@@ -458,6 +460,8 @@ func (r *rig) deliver(from int) Output {
 			b.setup = m.Setup
 		case !m.Cancel:
 			b.open = append(b.open, m.Assign)
+		case b.heedsCancels:
+			b.open = slices.DeleteFunc(b.open, func(a wire.Assign) bool { return a.Attempt == m.Assign.Attempt })
 		}
 	}
 	return out

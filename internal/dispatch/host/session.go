@@ -91,6 +91,7 @@ func (s *session) follow(now time.Time, fill *tracker) {
 		s.dateOldest(at)
 		d.Mark(min(at, time.Duration(fill.vote.BeamNs)), fill.vote.NextID, fill.vote.Boundaries[d.Blocks():], fill.vote.Ended)
 		s.noteUnasked()
+		s.withholdUnfed()
 	}
 	s.revise()
 	s.assign(now)
