@@ -7,9 +7,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 )
 
 // spilled is a readout's buffer whose spill has taken all of the first fill.
@@ -101,5 +104,27 @@ func TestAForcedStopEndsTheWaitForADeadReadoutButNotForOneThatRestarts(t *testin
 				t.Errorf("with spills at %v, and a restart: %v, the run has %v, and %v lack the readout", spillFill, restarts, span, r.ids(1, without(2)))
 			}
 		}
+	}
+}
+
+// The builders are not ready while they lack a readout, so the start does not get as far as forcing the old fill.
+func TestAStartMasksADeadReadoutOnceTheStopHasReturned(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.run(time.Second)
+	r.kill(2)
+	r.run(3 * time.Second)
+	r.stopRun()
+	detector := model.Detector{Boards: 3 * boardsEach, Cabling: []int{boardsEach, boardsEach, boardsEach}}
+	for _, returned := range []bool{false, true} {
+		r.run(20 * time.Second)
+		dead := []nodeapi.DeadReadout{{Index: 2, For: 20 * time.Second}}
+		r.must(r.ledger.MaskForStart(&site.AutoMask{After: time.Second, AtMost: boardsEach}, dead, detector, r.now))
+		if masked := r.ledger.Orders().Masked; masked.Empty() == returned {
+			t.Fatalf("the stop has returned: %v, and the mask is [%s]", returned, masked.Ranges())
+		}
+	}
+	if !r.startsWithin(5*time.Second) || r.ids(1, all).Span().Len() < 4000 {
+		t.Errorf("the next fill does not start, or only %v are built", r.ids(1, all))
 	}
 }

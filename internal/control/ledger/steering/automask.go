@@ -33,9 +33,10 @@ func (sd *Schedules) ApplyMaskPolicy(policy *site.AutoMask, report nodeapi.Board
 	return sd.applyMaskPolicy(policy, report, f.Detector, now)
 }
 
-// MaskForStart applies the policy to readouts that are dead when a fill is to start. It does nothing during a fill.
+// MaskForStart applies the policy to readouts that are dead when a fill is to start. It does nothing during a fill, unless
+// that is one whose stop has returned, and whose wait a start is to end.
 func (sd *Schedules) MaskForStart(policy *site.AutoMask, dead []nodeapi.DeadReadout, detector model.Detector, now time.Time) error {
-	if len(sd.fills.Open()) > 0 {
+	if open := sd.fills.Open(); len(open) > 0 && !open[0].HasStoodStill() {
 		return nil
 	}
 	return sd.applyMaskPolicy(policy, nodeapi.BoardReport{Dead: dead}, detector, now)
