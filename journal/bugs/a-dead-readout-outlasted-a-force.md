@@ -1,6 +1,6 @@
 # Neither a force nor the next start ended the wait for a dead readout
 
-**Found by** the author of [the rule for a fill's end](../one-rule-for-a-fills-end.md), by reading. The start's part was found on real processes while the force was being fixed.
+**Found by** the author of [the rule for a fill's end](../one-rule-for-a-fills-end.md), by reading. The tester of a fill's end showed the start's part on real processes.
 
 **How it showed.** A readout died a few seconds before a stop, on a site with spills. `run stop --force` never returned. A site whose `auto_mask` allowed it to go on without the readout refused every start, because no farm node was ready.
 
