@@ -461,7 +461,7 @@ func (r *rig) deliver(from int) Output {
 		case !m.Cancel:
 			b.open = append(b.open, m.Assign)
 		case b.heedsCancels:
-			b.open = slices.DeleteFunc(b.open, func(a wire.Assign) bool { return a.Attempt == m.Assign.Attempt })
+			b.open = slices.DeleteFunc(b.open, func(a wire.Assign) bool { return a.Attempt == m.Attempt })
 		}
 	}
 	return out
