@@ -425,6 +425,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [formats-changed-after-their-release.md](bugs/formats-changed-after-their-release.md): Histograms, findings and standing by changed under a site version that users already had.
 - [a-sending-feeder-started-the-others-clock.md](bugs/a-sending-feeder-started-the-others-clock.md): A feeder that was still sending started the other feeders' 30 s.
 - [a-stop-left-a-readouts-second-feeder.md](bugs/a-stop-left-a-readouts-second-feeder.md): A stop waited only 30 s for a readout's second feeder.
+- [a-returned-backlog-cost-the-next-fill.md](bugs/a-returned-backlog-cost-the-next-fill.md): A start waited without a limit for the farm to build a backlog.
+- [a-dead-readout-outlasted-a-force.md](bugs/a-dead-readout-outlasted-a-force.md): Neither a force nor the next start ended the wait for a dead readout.
+- [a-mask-missed-the-slices-in-flight.md](bugs/a-mask-missed-the-slices-in-flight.md): A mask after a stop missed the slices that were waiting.
 - [a-masked-feeder-ended-the-wait.md](bugs/a-masked-feeder-ended-the-wait.md): A masked readout's feeder ended the wait for all the others.
 - [a-new-disk-ended-the-wait.md](bugs/a-new-disk-ended-the-wait.md): A readout with a new disk ended the wait for the feeders.
 - [a-restart-shut-a-feeder-out.md](bugs/a-restart-shut-a-feeder-out.md): A restart just as the stop gave up shut a feeder out.
