@@ -85,7 +85,8 @@ func (l *life) takeDisk() (held heldDisk, err error) {
 	if err == nil {
 		err = l.Place.Check(held.label)
 	}
-	if err == nil {
+	// A disk with another number is taken again under that number. To settle it twice would undo an operator's removal of its note.
+	if err == nil && (held.label.Store == disks.Unnumbered || l.numberOf(held.label) == l.Node.Index) {
 		held.placement = Settle(l.Place, held.label, l.Log)
 	}
 	if err == nil && held.label.Store == disks.Unnumbered {
