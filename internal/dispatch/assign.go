@@ -81,8 +81,11 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	if r := firstFrom(fresh, inMemory); !r.Empty() && !d.gathering(now, b, r) {
 		return fromFresh, r
 	}
+	if whole := (ids.Range{End: d.DeferFrom}); d.DeferBacklog {
+		again, fresh = again.Within(whole), fresh.Within(whole)
+	}
 	switch old := (ids.Range{End: inMemory}); {
-	case d.DeferBacklog || b.free() < timing.Depth || !d.planner.HasRoomForSpilled():
+	case b.free() < timing.Depth || !d.planner.HasRoomForSpilled():
 	case len(again) > 0:
 		return fromAgain, again[0]
 	case len(fresh) > 0 && old.Has(fresh[0].First):

@@ -120,8 +120,9 @@ type Dispatcher struct {
 	news      bool
 	urgent    bool // dead time has been named since the readouts were last called
 
-	// DeferBacklog leaves spilled events where they are for now.
+	// DeferBacklog leaves the spilled events from the ID DeferFrom on where they are for now.
 	DeferBacklog bool
+	DeferFrom    uint64
 	// Withheld is the IDs that are not given out for now, unless as dead time.
 	Withheld ids.Set
 	// LookAhead has a few of the newest events built out of turn, now and then. They show the present state of the boards.

@@ -216,13 +216,8 @@ func (l *lead) servesBuilders(now time.Time, readout int) bool {
 // Spilled events hold nothing up, and building them without the readout would let a short delay spoil the whole spill.
 // They wait however full the spills are, since the room that they take could go only to events that lack the readout too.
 // This holds after a stop too, so the fill then ends only once the readout is back, masked or recorded as absent, or by force.
-func (l *lead) hopeful(now time.Time, t *tracker) bool {
-	for i, p := range l.peers {
-		if p.givenUp && !l.masked(t, i) && !l.absent(i) && !l.forcedPast(now, i) {
-			return l.node.Dispatch.SpillBytes > 0
-		}
-	}
-	return false
+func (l *lead) hopeful(now time.Time, t *tracker, readout int) bool {
+	return l.peers[readout].givenUp && !l.masked(t, readout) && !l.absent(readout) && !l.forcedPast(now, readout) && l.node.Dispatch.SpillBytes > 0
 }
 
 // fullest is how full the fullest spill and memory are among the readouts that are waiting. The tracker may be nil.

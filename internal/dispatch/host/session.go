@@ -145,11 +145,23 @@ func (s *session) tick(now time.Time) {
 		}
 		d.Load(at, i, load)
 	}
-	d.DeferBacklog = s.lead.hopeful(now, s.fill)
+	d.DeferFrom, d.DeferBacklog = s.hopefulFrom(now)
 	d.LookAhead = s.suspectsBoards()
 	s.orders = d.Tick(at, s.orders)
 	n.out.CallAll = d.ReleaseOverdue(at) || n.out.CallAll
 	s.assign(now)
+}
+
+// hopefulFrom returns the ID from which spilled events wait for readouts, if any do. Such a readout still serves what it has
+// while it answers, and its place can follow its feeder to another machine only once that is built.
+func (s *session) hopefulFrom(now time.Time) (from uint64, waits bool) {
+	from = never
+	for i, unasked := range s.unasked {
+		if s.lead.hopeful(now, s.fill, i) {
+			from, waits = min(from, unasked), true
+		}
+	}
+	return from, waits
 }
 
 // suspectsBoards reports whether a board was sick in slices that are well behind the beam. A farm that is short could take
