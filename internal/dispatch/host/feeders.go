@@ -35,11 +35,15 @@ func (l *lead) feederWait(now time.Time, t *tracker) (wait nodeapi.FeederWait) {
 
 // withholdUnfed keeps from the builders the IDs for which a stopped fill's readout awaits a feeder. A mask may end that wait,
 // and a slice that had been given out before would be built without the mask. The readout's next marks bring the mask with them.
+//
+// It does the same for a readout that holds a backlog, which the builders would never get to while their slices wait.
 func (s *session) withholdUnfed() {
 	l, t, d := s.lead, s.fill, s.dispatcher
 	var unfed ids.Set
-	for i := 0; t.waitsForFeeders() && i < len(t.readouts); i++ {
-		if f := &t.readouts[i]; f.heard && !f.Ended && !l.skipped(i) && !l.silent(s.now, i) && s.now.Sub(f.markedAt) > l.stuckAfter() {
+	for i := range t.readouts {
+		f := &t.readouts[i]
+		matters := t.waitsForFeeders() || f.Load.SpillFill > 0 && t.firstUnreleased() < f.NextID
+		if matters && f.heard && !f.Ended && !l.skipped(i) && !l.silent(s.now, i) && s.now.Sub(f.markedAt) > l.stuckAfter() {
 			unfed.Add(ids.Range{First: f.NextID, End: never})
 		}
 	}

@@ -25,3 +25,24 @@ func TestTheBacklogThatASkippedReadoutHoldsIsBuiltWhileLaterEventsWaitForIt(t *t
 		t.Errorf("%v are built, and %v of them without it", built, r.ids(1, without(2)))
 	}
 }
+
+// Slices that wait for the feeder would take all the builders' credit, and spilled events get only what is left.
+func TestNoSliceWaitsForAFeederWhileItsReadoutHoldsABacklog(t *testing.T) {
+	for _, spillFill := range []float64{0, 0.01} {
+		r := newRig(t, 3)
+		r.startRun()
+		r.run(time.Second)
+		r.builder.held = true
+		r.run(5 * time.Second)
+		r.machines[2].stalled, r.machines[2].spillFill = true, spillFill
+		r.run(4 * time.Second)
+		d := r.machines[r.dispatchers()[0]].lead.session.dispatcher
+		if d.Withheld.Has(firstID+6100) != (spillFill > 0) || d.Withheld.Has(firstID+5900) {
+			t.Errorf("with a spill of %v, %v are withheld", spillFill, d.Withheld)
+		}
+		r.builder.held = false
+		if r.run(5 * time.Second); len(d.Withheld) > 0 || spillFill > 0 && !r.ids(1, all).Covers(ids.Range{First: firstID, End: firstID + 5900}) {
+			t.Errorf("with a spill of %v, %v are built and %v still withheld", spillFill, r.ids(1, all), d.Withheld)
+		}
+	}
+}
