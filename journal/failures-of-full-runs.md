@@ -6,6 +6,6 @@ A test that fails now and then can block all work, so every failure of a full ru
 |---|---|---|
 | `469e6dbe` | `TestMovers`, with the race detector | Most likely [timers that were already due](bugs/due-timers-crashed-the-race-detector.md). The run's output names only the test |
 | `922453c2` | `TestARecoveryThatFollowsAnInterruptedOneSaysWhatItDid` | The new message for commits that may be lost had displaced the one that says who recovered the ledger |
-| `922453c2` | `TestWhatAReadoutIsFedPastTheEndIsDecidedInALateRun` | A run's flags of bad boards changed after it had drained, under [the new rule for good blocks](good-only-on-evidence.md) |
+| `922453c2` | `TestWhatAReadoutIsFedPastTheEndIsDecidedInALateRun` | Its payloads are empty, so [the new rule](good-only-on-evidence.md) rightly leaves its blocks unchecked. The test copied the run before that verdict, and now waits for it |
 | `922453c2` | `TestScripts`, at seed 44 of `a-late-menu-ignores-kept-slices` | An old bug that other timing brought out: [a postponement overruled a kept slice](bugs/a-late-result-flipped-a-change-back.md#a-postponement-that-overruled-a-kept-slice) |
 | `922453c2` | `TestOnlyTheOperatorsWordMakesASiteNewWhileAStoreIsSilent`, with the race detector | An old race: [a store took its folder for a mounted disk](bugs/a-folder-was-noted-as-a-mounted-disk.md) |

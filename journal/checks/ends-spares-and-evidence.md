@@ -45,3 +45,7 @@ The README describes how each shows. These causes come from reading the code.
 | The simulation's checker of a fill's end has lost its excuses | Stricter. But the simulation no longer reaches `inherited.go` or held verdicts |
 | The tests of the readouts' timers went with those timers | Fair. But `TestASecondFaultDoesNotEndTheWaitForAFirstFeeder`, both `TestWhatAnAbsentReadoutBringsBack…` and the test of a readout with no mark have no direct successors |
 | `a5b1398d` gives a forced stop 30 s | Weaker, since it gave 1 s |
+| The test of a late run waits for the boards' verdict before it copies the run | As strict. It also asserts that verdict |
+| `922453c2` excuses a readout that ends a fill at its stop with no feeder | Slightly weaker, since it trusts the readout's own head |
+| `TestAReadoutThatControlRefusesSendsItsFeedersAway` holds a fill | Stricter in that, but no test of the package checks any longer that a refusal leads to the hang-up |
+| The quorum's `backUp`, the test of a readout's turns, the count of landmarks, the rig's periodic shapes, and three tests of the stores' proofs and claims | No second reader yet |

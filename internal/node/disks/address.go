@@ -14,6 +14,9 @@ import (
 // followAddress renames the notes that the place had under the machine's former address. A note's name depends on the
 // address because machines may share the folders of notes. What cannot be renamed is missing, and so proves nothing.
 func (p Place) followAddress(disk string) {
+	if _, err := os.Stat(p.note); err == nil { // it has run at this address, so a former one's notes are stale
+		return
+	}
 	for _, path := range []string{p.note, p.secondNote} {
 		if _, err := os.Stat(path); err == nil {
 			continue
