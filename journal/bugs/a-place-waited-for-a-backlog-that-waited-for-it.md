@@ -8,7 +8,7 @@ A feeder was pointed at the repaired machine while the farm was down. When the f
 
 **Fix.** While a readout holds a backlog and its marks stand still, no slice is given out past its last mark. Once it is given up, only the spilled events that it lacks wait for it.
 
-**What failed.** We first mended only the second cause, which the tester had named, and the tester's script still stalled. Its alarms showed that the readout was awaited, and not given up.
+**What failed.** We first mended only the second cause, which the tester had named, and the tester's script still stalled. Its alarms showed that the readout was awaited, and not given up. That first part also renewed its bound only at each tick. So a readout that was skipped between two ticks spoiled 455 spilled events, as the script of [an earlier bug](a-restart-spoiled-the-old-spill.md) showed. The bound now changes together with what the readout is asked for.
 
 **Tests.** `TestNoSliceWaitsForAFeederWhileItsReadoutHoldsABacklog` and `TestTheBacklogThatASkippedReadoutHoldsIsBuiltWhileLaterEventsWaitForIt`. No new tester has tried this fix.
 

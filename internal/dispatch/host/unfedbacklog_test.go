@@ -46,3 +46,16 @@ func TestNoSliceWaitsForAFeederWhileItsReadoutHoldsABacklog(t *testing.T) {
 		}
 	}
 }
+
+// Builders ask for work between the dispatcher's ticks too.
+func TestSpilledEventsWaitFromTheMomentThatAReadoutIsNoLongerAsked(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.run(time.Second)
+	s := r.machines[r.dispatchers()[0]].lead.session
+	s.lead.peers[2].givenUp = true
+	s.tick(r.now)
+	if s.noteUnasked(); !s.dispatcher.DeferBacklog || s.dispatcher.DeferFrom != s.unasked[2] {
+		t.Errorf("it is asked below %d, and spilled events wait from %d", s.unasked[2], s.dispatcher.DeferFrom)
+	}
+}
