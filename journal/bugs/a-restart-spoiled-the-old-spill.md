@@ -12,6 +12,6 @@ Under overload, one readout was down for 4 s. Then 4,176 events from the fill's 
 
 **What failed.** The tester's script passed on the old code when the spills stood at 90%. A copy that waits for 95% before the restart showed the loss on the old code, and none on the new.
 
-**Still open.** The script passed for the fix's author and its tester. Repeated 38 times on two cores each, it failed in four, with 100 to 249 incomplete events where there had been 4,176.
+**A second cause.** The script passed for the fix's author and its tester. Repeated 86 times on two cores each, it failed in five, with 100 to 260 incomplete events. A trace showed one slice of the backlog being given out as the readout came back. The dispatcher's tick had ended the wait before slices asked that readout again. Both now change in one place, and the script then passed 48 times of 48. At the old rate of failure that could be chance about one time in twenty, so the proof is `TestSpilledEventsWaitUntilAReadoutThatIsBackIsAskedAgain`. No new tester has tried this part.
 
 **Cost.** With full spills, a stop now waits until a dead readout is back, masked or recorded as absent, as it already did with emptier ones. If a second readout does not follow the first, up to 1.4 s of beam can be dead time that would have been incomplete.

@@ -49,3 +49,7 @@ The README describes how each shows. These causes come from reading the code.
 | `922453c2` excuses a readout that ends a fill at its stop with no feeder | Slightly weaker, since it trusts the readout's own head |
 | `TestAReadoutThatControlRefusesSendsItsFeedersAway` holds a fill | Stricter in that, but no test of the package checks any longer that a refusal leads to the hang-up |
 | The quorum's `backUp`, the test of a readout's turns, the count of landmarks, the rig's periodic shapes, and three tests of the stores' proofs and claims | No second reader yet |
+
+## The older scripts of open bugs
+
+The 45 scripts of the open bugs in flags, exports, histograms, movers and control's memory were run once each at `109db003`. Of those, 30 showed their bug, and one passed because its bug is fixed. Seven lacked pyarrow or ROOT. Three passed with no fix aimed at them, for reasons that nobody has traced: `late_stuck_flag_misses_a_freed_run.py`, `restarted_farm_counts_none_of_the_backlog.py` and `woken_mover_announces_replaced_tables.py`. The other four could not make their case, three of them because their histograms are now refused for having over 2 MiB. The scripts of the open bugs in shedding were not run.

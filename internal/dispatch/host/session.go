@@ -145,7 +145,6 @@ func (s *session) tick(now time.Time) {
 		}
 		d.Load(at, i, load)
 	}
-	d.DeferFrom, d.DeferBacklog = s.hopefulFrom(now)
 	d.LookAhead = s.suspectsBoards()
 	s.orders = d.Tick(at, s.orders)
 	n.out.CallAll = d.ReleaseOverdue(at) || n.out.CallAll

@@ -182,6 +182,7 @@ func (s *session) noteUnasked() {
 		recall = recall || unasked < min(s.unasked[i], max(s.fill.vote.NextID, s.keptUntil))
 		s.unasked[i] = unasked
 	}
+	// Only here, since a spilled slice would lack a readout if this changed before or after what that is asked for.
 	s.dispatcher.DeferFrom, s.dispatcher.DeferBacklog = s.hopefulFrom(s.now)
 	if recall {
 		s.orders = s.dispatcher.Recall(s.orders)

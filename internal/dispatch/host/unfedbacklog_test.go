@@ -59,3 +59,19 @@ func TestSpilledEventsWaitFromTheMomentThatAReadoutIsNoLongerAsked(t *testing.T)
 		t.Errorf("it is asked below %d, and spilled events wait from %d", s.unasked[2], s.dispatcher.DeferFrom)
 	}
 }
+
+// A tick can fall between the judgement that a readout is back and the moment from which slices ask it again.
+func TestSpilledEventsWaitUntilAReadoutThatIsBackIsAskedAgain(t *testing.T) {
+	r := newRig(t, 3)
+	r.startRun()
+	r.run(time.Second)
+	r.kill(2)
+	r.run(4 * time.Second)
+	r.machines[0].spillFill = spillPressed
+	r.run(5 * time.Second)
+	s := r.machines[r.dispatchers()[0]].lead.session
+	s.lead.peers[2].givenUp = false
+	if s.tick(r.now); s.unasked[2] != 0 || !s.dispatcher.DeferBacklog {
+		t.Errorf("it is asked below %d, and spilled events wait: %t", s.unasked[2], s.dispatcher.DeferBacklog)
+	}
+}
