@@ -33,8 +33,9 @@ type receiver struct {
 	portBusy  bool
 }
 
-// nextPiece reads a piece's frame, and leaves the bytes that follow it.
+// nextPiece acknowledges the last piece, reads the next one's frame, and leaves the bytes that follow it.
 func (r *receiver) nextPiece() error {
+	r.socket.Acknowledge()
 	body, err := r.in.Expect(wire.KindPiece)
 	if err != nil {
 		return err
