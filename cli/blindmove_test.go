@@ -3,6 +3,7 @@ package cli
 import (
 	"testing"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/trial"
 )
@@ -41,6 +42,16 @@ func TestAMenuWithNoSampleStopsAMoveThatMayNarrowIt(t *testing.T) {
 		untried := trial.Shift{Lines: []trial.Yield{{}}, AtRisk: atRisk}
 		if err := checkShifts([]trial.Shift{tried, untried}, "v", true, nil); (err != nil) != refused {
 			t.Errorf("with the lines %v at risk: %v", atRisk, err)
+		}
+	}
+}
+
+func TestBlocksWhosePayloadsLetNothingPassCountAsRare(t *testing.T) {
+	whole := trial.Shift{Events: 90, Saved: trial.Yield{Kept: 50}, Lines: []trial.Yield{{Kept: 50}}, AtRisk: parcel.SetOf(0)}
+	stretch := trial.Shift{Blocks: ids.Of(ids.One(7)), Events: 90, Lines: []trial.Yield{{}}, AtRisk: parcel.SetOf(0)}
+	for _, acceptRare := range []bool{false, true} {
+		if err := checkShifts([]trial.Shift{whole, stretch}, "v", acceptRare, nil); (err == nil) != acceptRare {
+			t.Errorf("with --accept-rare=%t, the move gives %v", acceptRare, err)
 		}
 	}
 }

@@ -39,7 +39,8 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 		Long: "Decide a run's parked events, and those that it has yet to park, under a menu with other stage-two cuts, constants or algorithms. " +
 			"Its stage one must be identical, but for lines that are off. Decisions already made keep their version, and the menu in force stays as it is. " +
 			"The move outlasts `menu off` and `menu on`, and ends where a `menu switch` begins.\n\n" +
-			"Stage two's rejections are final, so the move is first tried here for each menu that it reaches, on up to 10,000 events: parked ones, and saved ones too if those are few, also of the fill's earlier runs. " +
+			"Stage two's rejections are final, so the move is first tried here for each menu that it reaches, on up to 10,000 events: parked ones from all over the backlog, and saved ones too if those are few, also of the fill's earlier runs. " +
+			"Where blocks get different payloads, each set of payloads has such a trial of its own, also if its blocks are yet to come. " +
 			"It is refused if it would halve what a line saves of them or the rows that their summaries hold, if it would leave a kept column with only zeros or no numbers, " +
 			"if neither menu saves any, or if a stream would keep fewer tables, columns, boards or whole events. " +
 			"If it changes a line that is too rare for the sample to vouch for, it needs --accept-rare. Any other change by a factor of two gets a warning." + menuArgumentHelp,
@@ -168,13 +169,17 @@ func checkShifts(shifts []trial.Shift, version string, acceptRare bool, warn fun
 
 func checkShift(shift trial.Shift, version string, acceptRare bool, warn func(string)) error {
 	sample := fmt.Sprintf("%d of the run's events under menu %s", shift.Events, shift.From)
+	whole := len(shift.Blocks) == 0 // a stretch that saves nothing counts as rare, since the whole has shown the menu at work
+	if !whole {
+		sample += ", with the payloads of blocks " + archive.RangesText(shift.Blocks)
+	}
 	switch gross := shift.Gross(); {
-	case shift.Events == 0:
+	case whole && shift.Events == 0:
 		return notTried(fmt.Errorf("the move reaches menu %s, under which no event has been parked or saved yet; try again once there are some", shift.From))
 	case shift.Discards:
 		return fmt.Errorf("nothing was moved: on %s, menu %s changes the yield of %s. "+
 			"Stage two's rejections are final, so check `kestrel menu diff`, and give --force (`force` in the API) if this is meant", sample, version, gross)
-	case shift.Blind():
+	case whole && shift.Blind():
 		return notTried(fmt.Errorf("neither menu saves any of the %d events that there are to try for menu %s, so they cannot show a loss", shift.Events, shift.From))
 	case !acceptRare && shift.Rare() != "":
 		return fmt.Errorf("nothing was moved: menu %s changes lines that are too rare for %s to vouch for: %s. "+

@@ -34,13 +34,16 @@ const (
 
 // Move tries a move of a run's backlog to a menu. Each menu that would decide some of the run's open or coming blocks gets a
 // sample and a shift of its own, which has no events if there is no sample. Like a move, it leaves out the menus whose stage one
-// differs. It stops at the first shift that discards events.
+// differs. If payloads vary, the shifts of its stretches follow that of a menu. It stops at the first shift that discards events.
 //
 // covered lists the menus of those blocks, whether they were left out or not.
 func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run model.RunInfo) (shifts []Shift, covered []string, err error) {
 	m := &move{to: to, reader: reader, run: run}
-	reached, err := reachOf(ctx, reader, run)
-	if err != nil {
+	var reached []*part
+	if reached, m.open, err = reachOf(ctx, reader, run); err != nil {
+		return nil, nil, err
+	}
+	if m.payloads, err = readPayloads(ctx, reader, run.Number); err != nil {
 		return nil, nil, err
 	}
 	if m.replayer, err = judge.NewReplayer(engine.NewHost(reader.Releases), runtime.GOMAXPROCS(0)); err != nil {
@@ -55,10 +58,11 @@ func Move(ctx context.Context, to *menu.Menu, reader *archive.Reader, run model.
 		} else if t == nil {
 			continue
 		}
-		if err := t.takeSample(ctx); err != nil && !errors.Is(err, errFailing) {
+		measured, err := t.measure(ctx)
+		if err != nil {
 			return nil, nil, err
 		}
-		if shifts = append(shifts, t.shift); t.shift.Discards {
+		if shifts = append(shifts, measured...); shifts[len(shifts)-1].Discards {
 			break
 		}
 	}
@@ -70,6 +74,8 @@ type move struct {
 	to       *menu.Menu
 	reader   *archive.Reader
 	run      model.RunInfo
+	open     ids.Set      // the run's blocks
+	payloads *runPayloads // likewise
 	replayer *judge.Replayer
 	menus    menu.Cache
 	movable  sync.Map // by version: whether the move could take that menu's events
@@ -90,7 +96,7 @@ func (m *move) canTake(was *menu.Menu) bool {
 }
 
 // trialOf returns nil if the move leaves those events alone.
-func (m *move) trialOf(ctx context.Context, r part) (*menuTrial, error) {
+func (m *move) trialOf(ctx context.Context, r *part) (*menuTrial, error) {
 	was, err := m.reader.Menu(ctx, r.deciding)
 	if err != nil {
 		return nil, err
@@ -110,8 +116,12 @@ func (m *move) trialOf(ctx context.Context, r part) (*menuTrial, error) {
 // menuTrial measures one Shift.
 type menuTrial struct {
 	*move
-	part
+	*part
 	before, after *menu.Menu
+	// whole, unless nil, counts the events too. It is the trial of all the part's stretches.
+	whole *menuTrial
+	// standsFor, unless nil, is the stretch whose payloads the events get in stage two, in place of their own.
+	standsFor *stretch
 
 	mu    sync.Mutex
 	shift Shift
@@ -122,17 +132,18 @@ func (t *menuTrial) isOwn(was *menu.Menu) bool {
 	return was.BaseVersion() == t.parked || was.BaseVersion() == t.deciding
 }
 
-// takeSample takes the best events that there are, until it has enough.
-func (t *menuTrial) takeSample(ctx context.Context) error {
-	err := t.try(ctx, t.run.Number, archive.ParkedSample, &sample{blocks: ids.Range{First: t.block}, left: moveEvents, suits: t.isOwn})
-	lacking := func() uint64 { return uint64(max(moveEvents-t.shift.Events, 0)) }
-	if err == nil && t.block > 0 { // an earlier move may have ended there
-		err = t.try(ctx, t.run.Number, archive.ParkedSample, &sample{blocks: ids.Range{End: t.block}, left: lacking(), suits: t.isOwn})
-	}
+// tryParked fills the sample with parked events from all over some of the run's blocks.
+func (t *menuTrial) tryParked(ctx context.Context, blocks ids.Set, suits func(*menu.Menu) bool) error {
+	s := &sample{left: uint64(max(moveEvents-t.shift.Events, 0)), suits: suits}
+	return t.add(ctx, t.payloads, s, func(ctx context.Context) error { return s.readParked(ctx, t.reader, t.run.Number, blocks) })
+}
+
+// topUp takes the best events that there are, until it has enough. It has already read the menu's own in some blocks.
+func (t *menuTrial) topUp(ctx context.Context, read ids.Set) error {
+	err := t.tryParked(ctx, t.move.open.Minus(read), t.isOwn) // an earlier move may have ended there
 	if err == nil {
 		// The other menus have the same stage one, so their parked events are like those that this one parks.
-		others := func(was *menu.Menu) bool { return !t.isOwn(was) && t.canTake(was) }
-		err = t.try(ctx, t.run.Number, archive.ParkedSample, &sample{left: lacking(), suits: others})
+		err = t.tryParked(ctx, t.move.open, func(was *menu.Menu) bool { return !t.isOwn(was) && t.canTake(was) })
 	}
 	if err == nil && t.shift.Events < fewParked {
 		err = t.trySaved(ctx, t.run.Number)
@@ -168,15 +179,21 @@ func (t *menuTrial) tryEarlierRuns(ctx context.Context) error {
 	return err
 }
 
-// try adds a sample of a stream to the shift. A loss that one sample has shown stands, whatever later ones add.
+// try adds the first events of a run's stream to the shift.
 func (t *menuTrial) try(ctx context.Context, run ids.Run, stream string, s *sample) error {
-	if s.left == 0 || t.shift.Discards {
-		return nil
-	}
 	payloads, err := readPayloads(ctx, t.reader, run)
 	if err != nil {
 		return err
 	}
+	return t.add(ctx, payloads, s, func(ctx context.Context) error { return s.readRun(ctx, t.reader, run, stream) })
+}
+
+// add has a sample read, and adds it to the shift. A loss that one sample has shown stands, whatever later ones add.
+func (t *menuTrial) add(ctx context.Context, payloads *runPayloads, s *sample, read func(context.Context) error) error {
+	if s.left == 0 || t.shift.Discards {
+		return nil
+	}
+	before := t.shift.Events
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(2 * runtime.GOMAXPROCS(0))
 	s.take = func(c judge.Case, _ parcel.Verdict, _ string) error {
@@ -184,29 +201,42 @@ func (t *menuTrial) try(ctx context.Context, run ids.Run, stream string, s *samp
 		judging.Go(func() error { return t.judge(ctx, c, payloads) })
 		return nil
 	}
-	err = s.readRun(ctx, t.reader, run, stream)
-	err = cmp.Or(judging.Wait(), err)
-	t.shift.Discards = t.shift.discards()
+	err := read(ctx)
+	if err = cmp.Or(judging.Wait(), err); errors.Is(err, errFailing) {
+		err = nil
+	}
+	t.shift.Discards = t.shift.Events > before && t.shift.discards()
 	return err
 }
 
 // errFailing ends a move's trial early, since each event that hangs a process costs seconds.
 var errFailing = errors.New("the new menu's algorithms keep failing")
 
+// payloadsFor returns the payloads that an event of a block gets without the move, and with it.
+func (t *menuTrial) payloadsFor(recorded conditions.Sets, p *runPayloads, block uint64) (was, is conditions.Sets) {
+	before, after := t.before.Conditions, t.after.Conditions
+	return p.complete(recorded, overdue(before, after), block), p.complete(recorded, overdue(after, before), block)
+}
+
 func (t *menuTrial) judge(ctx context.Context, recorded judge.Case, payloads *runPayloads) error {
-	under := func(m, other *menu.Menu) judge.Case {
-		c := recorded
-		c.Menu = m.WithPayloads(payloads.complete(recorded.Menu.Payloads, overdue(m.Conditions, other.Conditions), recorded.Block))
-		return c
+	sets, block := recorded.Menu.Payloads, recorded.Block
+	if t.standsFor != nil {
+		sets[1], payloads, block = nil, t.payloads, t.standsFor.first
 	}
-	judged, err := t.replayer.JudgeAll(ctx, []judge.Case{under(t.before, t.after), under(t.after, t.before)})
-	if err != nil {
-		return err
+	was, is := t.payloadsFor(sets, payloads, block)
+	cases := []judge.Case{recorded, recorded}
+	cases[0].Menu, cases[1].Menu = t.before.WithPayloads(was), t.after.WithPayloads(is)
+	judged, err := t.replayer.JudgeAll(ctx, cases)
+	for counting := t; err == nil && counting != nil; counting = counting.whole {
+		err = counting.count(judged[0], judged[1])
 	}
+	return err
+}
+
+func (t *menuTrial) count(was, is judge.Judged) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.shift.Events++
-	was, is := judged[0], judged[1]
 	t.shift.Saved.add(!was.Fired.Empty(), !is.Fired.Empty())
 	t.shift.Debug.add(was.Reason == parcel.Debug, is.Reason == parcel.Debug)
 	for line := range was.Fired.Union(is.Fired).All() {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"valmont.example/kestrel/internal/format/conditions"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -13,21 +14,34 @@ import (
 type part struct {
 	// parked and deciding are versions. They differ after an earlier move.
 	parked, deciding string
-	block            uint64 // the first of the run's blocks that is in it
+	// open has its open blocks, by the set of payloads that stage one has used in them.
+	open map[string]ids.Set
+	// coming, unless nil, means that it may have blocks that have yet to be taken.
+	coming *comingBlocks
 }
 
-// reachOf divides a run's open and coming blocks by their menus.
-func reachOf(ctx context.Context, reader *archive.Reader, run model.RunInfo) (reached []part, err error) {
-	add := func(menu string, block uint64, covers func(model.Move) bool) {
-		r := part{conditions.Base(menu), conditions.Base(menu), block}
+type comingBlocks struct {
+	first    uint64
+	stageOne string // the set of payloads in the block before
+}
+
+func stageOneSet(b model.Block) string { return conditions.ParseVersion(b.Menu).Sets[0] }
+
+// reachOf divides a run's open and coming blocks by their menus. It also returns all of its open blocks.
+func reachOf(ctx context.Context, reader *archive.Reader, run model.RunInfo) (reached []*part, open ids.Set, err error) {
+	partOf := func(menu string, covers func(model.Move) bool) *part {
+		r := &part{parked: conditions.Base(menu), deciding: conditions.Base(menu), open: map[string]ids.Set{}}
 		for _, earlier := range run.Moves {
 			if earlier.From == r.parked && covers(earlier) {
 				r.deciding = earlier.To
 			}
 		}
-		if menu != "" && !slices.ContainsFunc(reached, func(other part) bool { return other.parked == r.parked && other.deciding == r.deciding }) {
+		if at := slices.IndexFunc(reached, func(other *part) bool { return other.parked == r.parked && other.deciding == r.deciding }); at >= 0 {
+			return reached[at]
+		} else if menu != "" {
 			reached = append(reached, r)
 		}
+		return r
 	}
 	before := func(block uint64) func(model.Move) bool {
 		return func(m model.Move) bool { return m.Blocks.End == 0 || block < m.Blocks.End }
@@ -35,7 +49,11 @@ func reachOf(ctx context.Context, reader *archive.Reader, run model.RunInfo) (re
 	last := model.Block{BlockCut: model.BlockCut{Menu: run.Menu}}
 	err = reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: archive.AllBlocks}, func(b model.Block) error {
 		if last = b; b.State == model.Open {
-			add(b.Menu, b.Block, before(b.FillBlock))
+			r := partOf(b.Menu, before(b.FillBlock))
+			alike := r.open[stageOneSet(b)]
+			alike.Add(ids.One(b.Block))
+			r.open[stageOneSet(b)] = alike
+			open.Add(ids.One(b.Block))
 		}
 		return nil
 	})
@@ -43,11 +61,12 @@ func reachOf(ctx context.Context, reader *archive.Reader, run model.RunInfo) (re
 	if len(coming) == 0 && !run.Ended { // the control nodes of site version 2 do not list them
 		coming = []string{last.Menu}
 	}
+	next := &comingBlocks{run.Blocks, stageOneSet(last)}
 	for _, menu := range coming {
-		add(menu, last.Block, before(last.FillBlock+1))
+		partOf(menu, before(last.FillBlock+1)).coming = next
 		if !run.Ended { // a switch may have ended an earlier move at a coming block
-			add(menu, last.Block, func(m model.Move) bool { return m.Blocks.End == 0 })
+			partOf(menu, func(m model.Move) bool { return m.Blocks.End == 0 }).coming = next
 		}
 	}
-	return reached, err
+	return reached, open, err
 }

@@ -25,10 +25,9 @@ import (
 // errEnough ends the reading of a sample.
 var errEnough = errors.New("the sample is large enough")
 
-// sample reads the first saved or parked events of a run or of raw files.
+// sample reads saved or parked events of a run or of raw files.
 type sample struct {
-	blocks ids.Range // of a run; an End of 0 means all from First on
-	left   uint64    // events that it may yet take
+	left uint64 // events that it may yet take
 	// take is called with each event, its verdict and the stream that it was read from, from several goroutines. The
 	// case's Menu is the outline of the recorded menu, and its Data is valid only during the call.
 	take func(c judge.Case, v parcel.Verdict, stream string) error
@@ -107,34 +106,42 @@ func (s *sample) read(ctx context.Context, of judge.Case, stream string, sheet *
 	})
 }
 
+// readRun takes the first events of a run's stream.
 func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run ids.Run, stream string) error {
-	detector, err := reader.Detector(ctx, run)
-	if err != nil {
-		return err
-	}
 	choice := archive.Stream(stream)
 	if stream == archive.ParkedSample { // the others have events in debug, which may not count toward the limit
 		choice = choice.First(s.left)
 	}
+	return s.readBlocks(ctx, reader, run, stream, choice, func(ctx context.Context, emit func(*archive.Contents) error) error {
+		return archive.Map(ctx, reader, archive.Query{Run: run, Blocks: archive.AllBlocks, Sources: true}, archive.BlocksAtOnce(),
+			func(ctx context.Context, b model.Block) (*archive.Contents, error) {
+				return reader.Read(ctx, b, choice)
+			}, emit)
+	}, func(_ uint64, events ids.Set) ids.Set { return events })
+}
+
+// readBlocks takes events of the blocks that each emits, until it has enough. offer narrows the events of a share of a block.
+func (s *sample) readBlocks(ctx context.Context, reader *archive.Reader, run ids.Run, stream string, choice archive.Choice,
+	each func(context.Context, func(*archive.Contents) error) error, offer func(block uint64, events ids.Set) ids.Set) error {
+	detector, err := reader.Detector(ctx, run)
+	if err != nil {
+		return err
+	}
 	reading, ctx := errgroup.WithContext(ctx)
 	reading.SetLimit(archive.BlocksAtOnce())
-	err = archive.Map(ctx, reader, archive.Query{Run: run, Blocks: ids.Range{First: s.blocks.First, End: cmp.Or(s.blocks.End, archive.AllBlocks.End)}, Sources: true}, archive.BlocksAtOnce(),
-		func(ctx context.Context, b model.Block) (*archive.Contents, error) {
-			return reader.Read(ctx, b, choice)
-		},
-		func(c *archive.Contents) error {
-			for _, share := range c.Shares {
-				chosen := s.choose(share.Menu, stream, &share.Sheet, share.Sheet.IDs())
-				reading.Go(func() error {
-					of := judge.Case{Menu: share.Menu, Block: c.Block.Block, Boards: detector.Boards}
-					return s.read(ctx, of, stream, &share.Sheet, chosen, following(ctx, reader, c, choice, chosen))
-				})
-			}
-			if s.left == 0 {
-				return errEnough
-			}
-			return nil
-		})
+	err = each(ctx, func(c *archive.Contents) error {
+		for _, share := range c.Shares {
+			chosen := s.choose(share.Menu, stream, &share.Sheet, offer(c.Block.Block, share.Sheet.IDs()))
+			reading.Go(func() error {
+				of := judge.Case{Menu: share.Menu, Block: c.Block.Block, Boards: detector.Boards}
+				return s.read(ctx, of, stream, &share.Sheet, chosen, following(ctx, reader, c, choice, chosen))
+			})
+		}
+		if s.left == 0 {
+			return errEnough
+		}
+		return nil
+	})
 	if errors.Is(err, errEnough) {
 		err = nil
 	}

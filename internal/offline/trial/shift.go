@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -51,13 +52,21 @@ const allStreams = "all streams"
 // gross never puts a fall in all saved events down to noise, since a small sample must not excuse a ruinous move.
 func (y Yield) gross() bool {
 	return y.Kept+max(y.Lost, y.Gained) >= grossFactor*(y.Kept+min(y.Lost, y.Gained)) &&
-		(y.Of == allStreams && y.Lost > y.Gained || float64(y.change()) > grossSigmas*math.Sqrt(float64(y.Lost+y.Gained)))
+		(y.Of == allStreams && y.Lost > y.Gained || y.beyondNoise())
 }
+
+func (y Yield) beyondNoise() bool {
+	return float64(y.change()) > grossSigmas*math.Sqrt(float64(y.Lost+y.Gained))
+}
+
+func (y Yield) falls() bool { return y.gross() && y.Lost > y.Gained }
 
 // Shift is what a move of the backlog does to a sample of one menu's events.
 type Shift struct {
 	// From is the version of the menu that would decide the events without the move.
-	From         string
+	From string
+	// Blocks is set if the shift is only that of one stretch. It has its open blocks, or else the first that is to come.
+	Blocks       ids.Set
 	Events       int
 	Saved, Debug Yield
 	Lines        []Yield
@@ -93,7 +102,12 @@ func (s Shift) yields() []Yield {
 }
 
 func (s Shift) discards() bool {
-	return s.KeepsLess != "" || s.failing() || slices.ContainsFunc(s.yields(), func(y Yield) bool { return y.gross() && y.Lost > y.Gained })
+	return s.KeepsLess != "" || s.failing() || slices.ContainsFunc(s.yields(), Yield.falls)
+}
+
+// provesLoss is discards without the falls that may be chance.
+func (s Shift) provesLoss() bool {
+	return s.failing() || slices.ContainsFunc(s.yields(), func(y Yield) bool { return y.falls() && y.beyondNoise() })
 }
 
 // Blind means that neither menu saves any of the sample, which would look just the same if the new menu rejected every event.
