@@ -25,12 +25,14 @@ func (l *leader) changeStanding(c caller, request userapi.SetStanding) (rpc.None
 		q := newStopQuestion(roll, lg.Members(), request.Node)
 		if q.status = status; takesFromBeam(lg, request) {
 			q.checkLastNodes(lg.UsedUnheard, lg.BufferWithout([]string{request.Node}))
+		} else if request.Standing == model.Absent && lg.ReadoutsHoldEvents() {
+			q.checkMaskedReadouts(lg.Orders(), lg.HoldsUnmaskedEvents)
 		}
 		if len(q.obstacles) == 0 {
 			return rpc.None{}, lg.SetStanding(c.who, request, now)
 		}
 		refusal, leaving := rpc.ErrConflict, q.members[slices.IndexFunc(q.members, q.isChosen)]
-		if q.overloaded || slices.ContainsFunc(q.count(leaving.Node.Role).doubtful, q.maySoonWork) {
+		if q.fleeting || slices.ContainsFunc(q.count(leaving.Node.Role).doubtful, q.maySoonWork) {
 			refusal = rpc.ErrNotReady // which the caller tries again, since seconds will tell
 		}
 		return rpc.None{}, refusal.With("without %s, %s", request.Node, q.obstacles[0].Reason)

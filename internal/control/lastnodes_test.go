@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -112,7 +114,7 @@ func TestARetirementDoesNotCountOnAHeartbeatFromBeforeIt(t *testing.T) {
 	c := newCluster(t)
 	c.startRun()
 	farm := c.site.Of(site.Farm)
-	stop, _ := c.keepBeating(farm[0])
+	stop, _ := c.keepBeating(append(c.site.Of(site.Readout), farm[0])...) // the readouts say that there is no beam
 	defer stop()
 	for _, n := range farm[1:] {
 		must(c.node.Heartbeat(t.Context(), nodeapi.Heartbeat{Node: n, Ready: true}))
@@ -134,7 +136,7 @@ func TestARetirementWaitsForANodeThatHasJustBeenPutBack(t *testing.T) {
 	c := newCluster(t)
 	c.startRun()
 	farm, l := c.site.Of(site.Farm), c.servers[2].leader.Load()
-	stop, _ := c.keepBeating(farm[0])
+	stop, _ := c.keepBeating(append(c.site.Of(site.Readout), farm[0])...) // the readouts say that there is no beam
 	defer stop()
 	l.roster.hear(nodeapi.Heartbeat{Node: farm[1], Ready: true}, time.Now().Add(-time.Minute)) // before it was drained
 	stopUnready, _ := c.keepSaying(nodeapi.Heartbeat{}, farm[1])
@@ -146,5 +148,27 @@ func TestARetirementWaitsForANodeThatHasJustBeenPutBack(t *testing.T) {
 	defer stopReady()
 	if err := <-retired; err != nil {
 		t.Errorf("the retirement gives %v", err)
+	}
+}
+
+func TestAMaskedReadoutIsNotAbsentWhileItRunsAndHasEarlierEvents(t *testing.T) {
+	c := newCluster(t)
+	run, readout := c.startRun(), c.site.Of(site.Readout)[1]
+	stop, _ := c.keepBeating(readout)
+	must(c.node.ReportBlocks(t.Context(), nodeapi.BlockReport{
+		Fill: ids.Fill(run.Number), Blocks: []model.BlockCut{{End: 100, Menu: run.Menu}}, Front: model.Front{NextID: 150, BeamNs: int64(run.Block)},
+	}))
+	mask, l := userapi.MaskBoards{Masked: true}, c.servers[2].leader.Load()
+	for board := range readout.Boards {
+		mask.Boards = append(mask.Boards, readout.FirstBoard+board)
+	}
+	l.apply(func(lg *ledger.Ledger, now time.Time) { must(lg.MaskBoards("op", mask, c.site.Boards(), now)) })
+	request := userapi.SetStanding{Node: readout.Name(), Standing: model.Absent}
+	if _, err := l.changeStanding(caller{ctx: t.Context(), who: "op"}, request); !errors.Is(err, rpc.ErrNotReady) || !strings.Contains(err.Error(), "before the mask") {
+		t.Errorf("while the readout runs, the command gives %v", err)
+	}
+	stop()
+	if err := c.operator.ChangeStanding(t.Context(), request); err != nil {
+		t.Errorf("once it has stopped, the command gives %v", err)
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
-	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
@@ -27,12 +26,12 @@ type stopQuestion struct {
 	members   []ledger.Member
 	chosen    map[string]bool
 	obstacles []ledger.Obstacle
-	// overloaded means that an obstacle rests on an estimate of the load.
-	overloaded bool
+	// fleeting means that an obstacle may be gone in seconds, as one that rests on an estimate of the load.
+	fleeting bool
 }
 
 func newStopQuestion(roll rollCall, members []ledger.Member, chosen ...string) *stopQuestion {
-	q := &stopQuestion{rollCall: rollCall{viewOf(roll.View, members)}, processors: runtime.NumCPU(), members: members, chosen: map[string]bool{}}
+	q := &stopQuestion{rollCall: rollCall{viewOf(roll.View, members), roll.countsUntil}, processors: runtime.NumCPU(), members: members, chosen: map[string]bool{}}
 	for _, name := range chosen {
 		q.chosen[name] = true
 	}
@@ -79,6 +78,8 @@ type headcount struct {
 	all, chosen int // chosen counts only the nodes that run
 	// working is those that are in use and known to work, and left is those of them that are not chosen.
 	working, left []ledger.Member
+	// measured is working, and those that have stopped so lately that the estimate of the load may still count on them.
+	measured []ledger.Member
 	// doubtful is those that would be left too, and may yet turn out to work.
 	doubtful []ledger.Member
 	// unfit says of each node that is present, and is neither chosen nor left, why it is not counted on.
@@ -89,14 +90,19 @@ func (q *stopQuestion) count(role site.Role) (h headcount) {
 	for _, m := range q.members {
 		if m.Node.Role != role {
 			continue
-		} else if h.all++; m.Standing != model.Present {
-			continue
 		}
 		chosen, verdict := q.chosen[m.Node.Name()], q.Works(m.Node.Name())
+		works := m.InUse() && verdict.Answer() == health.Yes
+		if works || q.Now.Before(q.countsUntil[m.Node.Name()]) {
+			h.measured = append(h.measured, m)
+		}
+		if h.all++; m.Standing != model.Present {
+			continue
+		}
 		if chosen && q.answered(m) {
 			h.chosen++
 		}
-		switch works := m.InUse() && verdict.Answer() == health.Yes; {
+		switch {
 		case works && chosen:
 			h.working = append(h.working, m)
 		case works:
@@ -112,8 +118,6 @@ func (q *stopQuestion) count(role site.Role) (h headcount) {
 	}
 	return h
 }
-
-func (h headcount) shareLeft() float64 { return float64(len(h.left)) / float64(len(h.working)) }
 
 // advice ends a refusal with the nodes that are not counted on.
 func (h headcount) advice() string {
@@ -152,44 +156,31 @@ func (q *stopQuestion) reachedBy(from ledger.Member, members []ledger.Member) []
 }
 
 func (q *stopQuestion) checkReadouts(orders *model.Orders, holdsUnmaskedEvents func(site.Node) bool) {
-	var needed, holding []string
-	for _, m := range q.members {
-		switch {
-		case m.Node.Role != site.Readout || !q.isChosen(m) || m.Standing != model.Present:
-		case !model.AllMasked(m.Node, orders.Masked):
-			needed = append(needed, m.Node.Name())
-		case q.answered(m) && holdsUnmaskedEvents(m.Node):
-			holding = append(holding, m.Node.Name())
-		}
-	}
-	if len(holding) > 0 {
-		q.object(true, "events from before the mask still wait on %s, and would lose those boards; wait until the farm has taken them", view.SomeOf(holding))
-	}
+	q.checkMaskedReadouts(orders, holdsUnmaskedEvents)
+	needed := namesWhere(q.members, func(m ledger.Member) bool { return q.isChosenReadout(m) && !model.AllMasked(m.Node, orders.Masked) })
 	if len(needed) > 0 {
 		q.object(len(orders.Open) == 0, "the boards of %s are in use, and no other node can take their events; end the fill, or go on without them with `kestrel board mask`", view.SomeOf(needed))
 	}
 }
 
-func (q *stopQuestion) checkFarm() {
-	if h := q.count(site.Farm); h.chosen > 0 && q.checkSomeFarm(h) {
-		q.checkLoad(model.FarmResource, "farm nodes", h, q.farmShareLeft(h))
+func (q *stopQuestion) isChosenReadout(m ledger.Member) bool {
+	return m.Node.Role == site.Readout && q.isChosen(m) && m.Standing == model.Present
+}
+
+func (q *stopQuestion) checkMaskedReadouts(orders *model.Orders, holdsUnmaskedEvents func(site.Node) bool) {
+	holding := namesWhere(q.members, func(m ledger.Member) bool {
+		return q.isChosenReadout(m) && model.AllMasked(m.Node, orders.Masked) && q.answered(m) && holdsUnmaskedEvents(m.Node)
+	})
+	if len(holding) > 0 {
+		q.fleeting = true
+		q.object(true, "events from before the mask still wait on %s, and would lose those boards; wait until the farm has taken them", view.SomeOf(holding))
 	}
 }
 
-// farmShareLeft is the share of the farm's power that would be left. Where the whole farm is on this machine, a node that
-// stops leaves its processors to the others, as far as they have the workers to use them (journal/production-fill.md).
-func (q *stopQuestion) farmShareLeft(h headcount) float64 {
-	if slices.ContainsFunc(h.working, func(m ledger.Member) bool { return !m.Node.Loopback() }) {
-		return h.shareLeft()
+func (q *stopQuestion) checkFarm() {
+	if h := q.count(site.Farm); h.chosen > 0 && q.checkSomeFarm(h) {
+		q.checkLoad(model.FarmResource, "farm nodes", h)
 	}
-	usable := func(members []ledger.Member) float64 {
-		var beats []*nodeapi.Heartbeat
-		for _, m := range members {
-			beats = append(beats, q.Pulses[m.Node.Name()].Heartbeat)
-		}
-		return float64(min(workersOf(beats), q.processors))
-	}
-	return usable(h.left) / usable(h.working)
 }
 
 // checkSomeFarm reports whether a farm node would be left, and objects if not.
@@ -220,7 +211,7 @@ func (q *stopQuestion) checkStores(then model.Buffer) {
 	case then.Fill >= min(mark, model.WritersWaitAt):
 		q.object(false, "the buffer on the stores that are left is %.0f%% full, and prescales begin at %.0f%%", 100*then.Fill, 100*mark)
 	default:
-		q.checkLoad(model.StoresResource, "stores", h, h.shareLeft())
+		q.checkLoad(model.StoresResource, "stores", h)
 	}
 }
 
@@ -240,24 +231,6 @@ func (q *stopQuestion) checkTwoRacks(h headcount) bool {
 		q.object(true, "%s could not reach the stores that are left in two racks; look at the network between them", view.SomeOf(cutOff))
 	}
 	return len(cutOff) == 0
-}
-
-// checkLoad shares the dispatcher's present estimate of a load among the nodes that would be left. That estimate jumps
-// for some seconds after a restart or a slow write, so the obstacle may pass.
-func (q *stopQuestion) checkLoad(resource model.Resource, nodes string, h headcount, shareLeft float64) {
-	load := loadOf(q.status, resource) / shareLeft
-	if load > 1 && len(h.left) < len(h.working) {
-		q.overloaded = true
-		q.object(true, "the beam would need %.0f%% of the %s that are left, which are %d of %d", 100*load, nodes, len(h.left), len(h.working))
-	}
-}
-
-// loadOf returns the share of a resource that the beam needs, or 0 if that is not known.
-func loadOf(status model.Status, resource model.Resource) float64 {
-	if at := slices.IndexFunc(status.Loads, func(l model.Load) bool { return l.Resource == resource }); at >= 0 {
-		return status.Loads[at].Need()
-	}
-	return 0
 }
 
 func racksOf(members []ledger.Member) int {

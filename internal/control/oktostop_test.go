@@ -28,7 +28,7 @@ func smallSite() (members []ledger.Member) {
 // rollOf returns a roll call that all members but those that are down have answered, as ready. Those have long been silent.
 func rollOf(members []ledger.Member, down ...string) rollCall {
 	now := time.Unix(1000, 0)
-	roll := rollCall{health.View{Listener: health.Listen(len(members), now.Add(-time.Hour)), Now: now, Asked: now, Pulses: map[string]health.Pulse{}}}
+	roll := rollCall{View: health.View{Listener: health.Listen(len(members), now.Add(-time.Hour)), Now: now, Asked: now, Pulses: map[string]health.Pulse{}}}
 	for _, m := range members {
 		if !slices.Contains(down, m.Node.Name()) {
 			roll.Pulses[m.Node.Name()] = health.Pulse{}.Next(&nodeapi.Heartbeat{Node: m.Node, Ready: true}, now)

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -17,7 +18,10 @@ import (
 const storesReportWithin = nodeapi.SyncPeriod * 3 / 2
 
 // rollCall is a view that relies only on heartbeats which have come since a question was asked.
-type rollCall struct{ health.View }
+type rollCall struct {
+	health.View
+	countsUntil map[string]time.Time // as in roster
+}
 
 // callRoll waits until every node that seems alive has sent another heartbeat, or has missed its turn.
 func (l *leader) callRoll(ctx context.Context) rollCall {
@@ -28,9 +32,15 @@ func (l *leader) callRoll(ctx context.Context) rollCall {
 		now := time.Now()
 		due = now.Sub(asked) <= storesReportWithin || now.Sub(l.roster.Began) <= l.roster.LateAfter || l.roster.someDue(asked, now)
 	}
-	call := rollCall{l.roster.view(time.Now())}
+	call := rollCall{l.roster.view(time.Now()), l.roster.countedOn()}
 	call.Asked = asked
 	return call
+}
+
+func (r *roster) countedOn() map[string]time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return maps.Clone(r.countsUntil)
 }
 
 // someDue reports whether some node is about to send its first heartbeat since a time.

@@ -21,6 +21,8 @@ type roster struct {
 
 	mu    sync.Mutex
 	nodes map[string]health.Pulse
+	// countsUntil says until when the loads in the status may count on each node. See noteWorking.
+	countsUntil map[string]time.Time
 	// misfits has the nodes that are not what control takes them for, by address.
 	misfits map[string]misfit
 	// claims has the readouts that are calling although they lack their places, by address.
@@ -35,7 +37,7 @@ type roster struct {
 }
 
 func newRoster(nodes int, now time.Time) *roster {
-	return &roster{Listener: health.Listen(nodes, now), nodes: map[string]health.Pulse{}, misfits: map[string]misfit{}, claims: map[string]callSeries{}}
+	return &roster{Listener: health.Listen(nodes, now), nodes: map[string]health.Pulse{}, countsUntil: map[string]time.Time{}, misfits: map[string]misfit{}, claims: map[string]callSeries{}}
 }
 
 func (r *roster) hear(beat nodeapi.Heartbeat, now time.Time) {

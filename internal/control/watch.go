@@ -15,6 +15,7 @@ const watchPeriod = time.Second
 // look has the monitor make a status, and asks for a commit if the monitor has records to store.
 func (l *leader) look() model.Status {
 	status := l.monitor.Look(l.snapshot)
+	l.roster.noteWorking(status, time.Now(), loadLag(l.site.ReadoutBuffer))
 	l.apply(func(lg *ledger.Ledger, _ time.Time) { lg.NotePrescalesAt(status.Buffer.PrescalesAt) })
 	if l.monitor.Changed() {
 		l.commitWanted.Ask()

@@ -68,7 +68,7 @@ func (o *observation) mostOfFarm(holds func(pulse) bool) bool {
 }
 
 // lately reports whether a time is within the window over which the loads are taken.
-func (o *observation) lately(at time.Time) bool { return o.Time.Sub(at) <= loadWindow }
+func (o *observation) lately(at time.Time) bool { return o.Time.Sub(at) <= LoadWindow }
 
 // busyFarm names the farm if stage two lacks processor time, because it or stage one uses all that there is.
 func (o *observation) busyFarm() []model.Party {

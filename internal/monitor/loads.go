@@ -8,9 +8,9 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// loadWindow is the time over which loads are smoothed. The scheduler must react within a fraction of a second, so its
+// LoadWindow is the time over which loads are smoothed. The scheduler must react within a fraction of a second, so its
 // estimate jumps with every slow write or lost node. The crew needs the lasting load.
-const loadWindow = 4 * time.Second
+const LoadWindow = 4 * time.Second
 
 // recentLoads holds the recent heartbeats that brought the dispatcher's estimate of the loads, oldest first.
 type recentLoads []health.Pulse
@@ -21,12 +21,12 @@ func (r *recentLoads) describe(o *observation) {
 	// Under beam the farm's load is exactly 0 only until the dispatcher has first measured it.
 	unmeasured := func(l model.Load) bool { return l.Resource == model.FarmResource && l.Load == 0 && o.Rates.Input > 0 }
 	*r = slices.DeleteFunc(*r, func(h health.Pulse) bool {
-		return o.Time.Sub(h.At) > loadWindow || slices.ContainsFunc(h.Loads, unmeasured)
+		return o.Time.Sub(h.At) > LoadWindow || slices.ContainsFunc(h.Loads, unmeasured)
 	})
 	if awaited, _ := o.dispatcherSays("readout_awaited"); len(awaited)+len(o.lateReadouts()) > 0 || !o.running() {
 		*r = nil
 	}
-	if len(*r) == 0 || o.Time.Sub((*r)[0].At) < loadWindow/2 {
+	if len(*r) == 0 || o.Time.Sub((*r)[0].At) < LoadWindow/2 {
 		return
 	}
 	var samples []model.Load
