@@ -91,6 +91,12 @@ func (c *Client) NewWriter(sealAfter time.Duration) *Writer {
 // stores in two racks, however long that takes, or ErrClosed. Write itself waits
 // only while MaxQueuedBytes are unconfirmed.
 func (w *Writer) Write(p *parcel.Parcel) <-chan error {
+	durable, _ := w.WriteSized(p)
+	return durable
+}
+
+// WriteSized is Write, and also returns the bytes that one copy of p takes in the buffer, where it may be packed.
+func (w *Writer) WriteSized(p *parcel.Parcel) (durable <-chan error, size int) {
 	w.mu.Lock()
 	now := w.client.config.Clock.Now().Sub(w.start)
 	if w.queuedBytes[true] >= packFromBytes || len(p.Events) > 0 && w.machine.Fill() >= placement.PackFromFill {
@@ -99,7 +105,7 @@ func (w *Writer) Write(p *parcel.Parcel) <-chan error {
 	pack := now < w.packUntil
 	w.mu.Unlock()
 	q := queued{records: encode(p, pack), parks: len(p.Events) > 0, done: make(chan error, 1)}
-	size := len(q.records.bytes)
+	size = len(q.records.bytes)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for w.ctx.Err() == nil && w.queuedBytes[q.parks] > max(0, MaxQueuedBytes-size) {
@@ -107,14 +113,14 @@ func (w *Writer) Write(p *parcel.Parcel) <-chan error {
 	}
 	if w.ctx.Err() != nil {
 		q.done <- ErrClosed
-		return q.done
+		return q.done, size
 	}
 	w.queuedBytes[q.parks] += size
 	w.step(func(now time.Duration) {
 		q.since = now
 		w.queued[w.machine.Add(now, int64(size), q.parks)] = q
 	})
-	return q.done
+	return q.done, size
 }
 
 // BufferBytes estimates how many bytes of parked events the site's buffer can hold, or is 0 if that is not known yet.

@@ -5,14 +5,16 @@ import (
 	"valmont.example/kestrel/internal/selection/menu"
 )
 
-// protectedBytes adds up the parked events that no prescale could have dropped. outcomes begins with the event first.
-func protectedBytes(m *menu.Menu, parked []parcel.Stored, first uint64, outcomes []parcel.Outcome) (bytes int) {
+// protectedBytes is the room that the buffer needs for the parked events that no prescale could have dropped. outcomes
+// begins with the event first, and the whole parcel takes storedBytes. All of its events are taken to pack equally well.
+func protectedBytes(m *menu.Menu, parked []parcel.Stored, first uint64, outcomes []parcel.Outcome, storedBytes int) int {
+	var all, bytes int
 	for _, e := range parked {
-		if !onlyLowPriority(m, outcomes[e.ID-first].Passed) {
+		if all += len(e.Data); !onlyLowPriority(m, outcomes[e.ID-first].Passed) {
 			bytes += len(e.Data)
 		}
 	}
-	return bytes
+	return bytes * min(storedBytes, all) / max(all, 1)
 }
 
 // onlyLowPriority reports whether an event passed some lines, and none of them feeds a protected stream.

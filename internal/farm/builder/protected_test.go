@@ -12,7 +12,9 @@ func TestOnlyEventsThatAPrescaleCouldDropAreLeftOutOfTheProtectedBytes(t *testin
 	// The events pass the low-priority line, both lines, and none. The last could be parked for quarantine.
 	outcomes := []parcel.Outcome{{Passed: parcel.SetOf(0)}, {Passed: parcel.SetOf(0, 1)}, {}}
 	parked := []parcel.Stored{{ID: 70, Data: make([]byte, 1)}, {ID: 71, Data: make([]byte, 20)}, {ID: 72, Data: make([]byte, 300)}}
-	if got := protectedBytes(m, parked, 70, outcomes); got != 320 {
-		t.Errorf("%d bytes count as protected", got)
+	for stored, want := range map[int]int{400: 320, 107: 106} { // as they are with their records' heads, and packed to a third
+		if got := protectedBytes(m, parked, 70, outcomes, stored); got != want {
+			t.Errorf("of a parcel of %d bytes, %d count as protected", stored, got)
+		}
 	}
 }

@@ -125,11 +125,11 @@ func (w *work) write(ctx context.Context) error {
 	w.Parcel.Sheet.JudgedBy(program.ID())
 	if len(w.Parcel.Events) > 0 {
 		w.Parcel.Sheet.Builder = w.Node.Name()
-		w.Result.ProtectedBytes = protectedBytes(w.menu, w.Parcel.Events, w.Range.First, w.Outcomes)
 	}
 	w.offerSpotChecks()
 	w.offerRecheck()
-	durable := w.writer.Write(w.Parcel)
+	durable, stored := w.writer.WriteSized(w.Parcel)
+	w.Result.ProtectedBytes = protectedBytes(w.menu, w.Parcel.Events, w.Range.First, w.Outcomes, stored)
 	w.Copied(w.now())
 	w.freeSlot()
 	select {
