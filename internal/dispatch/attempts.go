@@ -47,7 +47,7 @@ func (d *Dispatcher) Report(now time.Duration, b *Builder, r wire.Report) {
 	for _, m := range r.Menus {
 		d.menus[m.Menu] = m
 	}
-	fillIsFresh := r.BufferFill == 1 || r.Recent != Rung{} // a recent slice was written for the last dispatcher
+	fillIsFresh := r.BufferBytes > 0 || r.BufferFill == 1 || r.Recent != Rung{} // a recent slice was written for the last dispatcher
 	for _, result := range r.Results {
 		if a := d.attemptOf(b, result.Attempt); a != nil {
 			d.planner.NoteStored(a.slice.Len(), result)

@@ -40,7 +40,8 @@ func (r *rig) addBuilder(limps int) *node {
 	n.session = builder.NewSession(r.now, r.timing, builder.Link{
 		Able: func() bool { return true }, Obstacles: func() wire.Obstacles { return wire.Obstacles{} }, Hinder: func(wire.Obstacles) {},
 		BufferFill: func() float64 { return min(r.fill, 1) }, Send: func(report wire.Report) { r.Report(r.now, n.record, report) },
-		Ping: func() {}, Close: func() {}, Last: &r.last, Laggards: n.laggards,
+		BufferBytes: func() int64 { return r.config.BufferBytes },
+		Ping:        func() {}, Close: func() {}, Last: &r.last, Laggards: n.laggards,
 	})
 	n.describe()
 	r.nodes = append(r.nodes, n)

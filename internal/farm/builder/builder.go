@@ -144,7 +144,7 @@ func (b *Builder) Amend(beat *nodeapi.Heartbeat) {
 	beat.Unreached = b.fetcher.Unreached()
 	beat.WroteTo = b.writer.WroteTo()
 	b.writer.AskUnanswered()
-	if orders := b.orders.Load(); orders != nil && len(orders.Open) == 0 {
+	if orders := b.orders.Load(); orders != nil && len(orders.Open) == 0 || b.writer.Fill() >= watchedFill {
 		b.writer.AskGroup()
 	}
 }

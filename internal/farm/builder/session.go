@@ -40,6 +40,7 @@ type exchange struct {
 	spoke, heard, pinged  time.Duration
 	pulsed                time.Duration // its last report, be it only of progress
 	busy                  time.Duration // since the last report
+	toldFill              float64       // the buffer's, as last sent with its size
 }
 
 // Link is a session's view of its node and its connection.
@@ -181,6 +182,7 @@ func (s *Session) Report(now time.Duration, results ...wire.Result) {
 // Describe answers a setup with a report that has the costs of its menus.
 func (s *Session) Describe(now time.Duration, menus []wire.MenuCosts) {
 	report := wire.Report{Menus: menus}
+	s.toldFill = 0
 	s.link.Last.describe(&report, now-s.timing.Buffer)
 	s.send(now, report)
 }
@@ -199,8 +201,8 @@ func (s *Session) send(now time.Duration, r wire.Report) {
 func (s *Session) pulse(now time.Duration, r wire.Report) {
 	s.charge(now)
 	r.Credit, r.BufferFill, r.Busy, s.busy = s.credit(now), s.link.BufferFill(), s.busy, 0
-	if s.link.BufferBytes != nil && len(r.Results) > 0 {
-		r.BufferBytes = s.link.BufferBytes()
+	if s.link.BufferBytes != nil && (len(r.Results) > 0 || s.fillIsNews(r.BufferFill)) {
+		r.BufferBytes, s.toldFill = s.link.BufferBytes(), r.BufferFill
 	}
 	for _, o := range s.open {
 		if !o.orphan {
@@ -225,6 +227,8 @@ func (s *Session) Tick(now time.Duration) {
 	if len(s.open) > 0 && now-s.spoke > s.timing.NoteEvery() || (s.credit(now) == 0) != (s.offered == 0) {
 		s.Report(now)
 	} else if len(s.open) > 0 && now-s.pulsed > timing.PulseEvery-TickEvery/4 { // ticks are not exact
+		s.pulse(now, wire.Report{})
+	} else if s.offered > 0 && s.link.BufferBytes != nil && s.fillIsNews(s.link.BufferFill()) {
 		s.pulse(now, wire.Report{})
 	}
 	switch unanswered := s.pinged > s.heard; {

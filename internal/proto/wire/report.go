@@ -44,7 +44,7 @@ type Result struct {
 	Bytes int
 	// ParkedBytes is the size of the events in its parcel.
 	ParkedBytes int
-	// ProtectedBytes is the part of ParkedBytes that no prescale could have dropped.
+	// ProtectedBytes is the room that the buffer needs, after any packing, for those of them that no prescale could have dropped.
 	ProtectedBytes int
 	// Fetching, Judging and Writing are how long those stages took.
 	Fetching, Judging, Writing time.Duration
@@ -119,6 +119,7 @@ type Report struct {
 	// BufferFill is the builder's estimate of how full the buffer is, from 0 to 1.
 	BufferFill float64
 	// BufferBytes is its estimate of what the buffer can hold, counting one copy of each event, or 0 if it has none.
+	// It comes only with results, or when the builder has just heard of the fill from the stores.
 	BufferBytes int64
 	// Busy is how long the builder has been fetching or judging since its last report.
 	Busy time.Duration
