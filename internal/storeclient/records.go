@@ -19,15 +19,17 @@ type records struct {
 // recordPools[n] has memory of at least 1<<n bytes.
 var recordPools [bits.UintSize]sync.Pool
 
-// encode returns p's records, with one holder.
+// encode returns p's records, with one holder. A parcel of packFromBytes or more is always packed, because it is a
+// long queue by itself.
 func encode(p *parcel.Parcel, pack bool) *records {
 	const sheetBytes, verdictBytes = 256, 8 // a guess: a longer sheet grows the memory
-	class := bits.Len(uint(segment.EventBytes(p) + sheetBytes + verdictBytes*len(p.Sheet.Verdicts) - 1))
+	eventBytes := segment.EventBytes(p)
+	class := bits.Len(uint(eventBytes + sheetBytes + verdictBytes*len(p.Sheet.Verdicts) - 1))
 	r, ok := recordPools[class].Get().(*records)
 	if !ok {
 		r = &records{bytes: make([]byte, 0, 1<<class)}
 	}
-	if pack {
+	if pack || eventBytes >= packFromBytes {
 		r.bytes = segment.AppendPackedParcel(r.bytes[:0], p)
 	} else {
 		r.bytes = segment.AppendParcel(r.bytes[:0], p)
