@@ -20,7 +20,7 @@ import (
 // BenchmarkFill puts the pieces of a slice in their places, for a site of 8, 60 or 480 readouts.
 // A copy stands in for the socket. It reports processor time, which a busy machine disturbs less.
 func BenchmarkFill(b *testing.B) {
-	const events, slots, slotBytes = 240, 4, 64 << 20
+	const events, slots, slotBytes = 2048, 3, 288 << 20
 	sc := scenario.Default()
 	src, err := beam.NewSource(sc, 0, sc.Detector.Boards)
 	if err != nil {
@@ -55,9 +55,9 @@ func BenchmarkFill(b *testing.B) {
 				from := turn % slots * slotBytes
 				j := &Job{Readouts: readouts, Fill: testRun, Range: ids.Range{End: events}, Data: arena.Bytes, From: from, To: from + slotBytes, Offsets: offsets}
 				j.AskAll()
-				for i, asked := range j.Take() {
-					socket.Reset(records[i])
-					r.piece = pieces[i]
+				for _, asked := range j.Take() {
+					socket.Reset(records[asked.Readout])
+					r.piece = pieces[asked.Readout]
 					if flaws, doubtful, err := r.fill(&asked, j.Place(&asked, &r.piece)); err != nil || len(flaws)+len(doubtful) > 0 {
 						b.Fatal(flaws, doubtful, err)
 					}
