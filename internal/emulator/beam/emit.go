@@ -85,6 +85,7 @@ func (b *Batch) Emit(rooms []Room, fill ids.Fill) {
 		b.emitPlain(dst, from, to, fill)
 	}
 	b.emitPlaces(fill)
+	uncached.Fence()
 }
 
 // emitPlain writes events that are not altered, or notes their places, and returns what is left of dst.
@@ -133,11 +134,11 @@ func (b *Batch) emitSmall(dst []byte, from, to int, fill ids.Fill) (rest []byte,
 		stage := b.stages[turn][:stageBytes]
 		at := copy(stage, carried)
 		events, bytes := b.source.blanks.stage(stage[at:], b.collisions[from:to], b.times[from:to], fill, b.first+uint64(from), &copying)
-		copying.Finish()
+		copying.FinishUnfenced()
 		from, stage = from+events, stage[:at+bytes]
 		if from == to || events == 0 {
 			copying = uncached.Begin(dst, stage)
-			copying.Finish()
+			copying.FinishUnfenced()
 			return dst[len(stage):], from
 		}
 		whole := max(len(stage)-placeInLine(dst[len(stage):]), 0)

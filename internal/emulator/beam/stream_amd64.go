@@ -18,7 +18,7 @@ var (
 const minStreamBytes = 1024
 
 // stream does what fillIn does, in one pass and without reading dst into the
-// cache, and meanwhile fetches the next collision's record.
+// cache, and meanwhile fetches the next collision's record. The caller must then call uncached.Fence.
 func (b *blanks) stream(dst []byte, collision, next int, fill ids.Fill, id uint64, beamNs int64) {
 	place := placeInLine(dst)
 	if !hasStream || len(dst) < minStreamBytes || place%8 != 0 {

@@ -73,7 +73,6 @@ whole:
 
 	LINE
 	VMOVDQA64 Z3, K5, (DI)
-	SFENCE
 	VZEROUPPER
 	RET
 
@@ -167,7 +166,6 @@ last:
 	JMP  last
 
 done:
-	SFENCE
 	VZEROUPPER
 	RET
 

@@ -27,10 +27,20 @@ func Begin(dst, src []byte) Copying {
 // Finish copies what is left, and makes all of it visible to other cores. It may be called again.
 func (c *Copying) Finish() {
 	if c.Bytes > 0 {
-		copyLines(c.Dst, c.Src, c.Done, c.Bytes)
-		*c = Copying{}
+		c.FinishUnfenced()
+		Fence()
 	}
 }
+
+// FinishUnfenced copies what is left. Other cores may not see it until Fence is called.
+func (c *Copying) FinishUnfenced() {
+	copyLines(c.Dst, c.Src, c.Done, c.Bytes)
+	*c = Copying{}
+}
+
+// Fence makes all earlier non-temporal stores visible to other cores. It waits for memory for as long as a copy of 4 KB
+// takes, so a series of small copies should share one.
+func Fence()
 
 //go:noescape
 func copyLines(dst, src *byte, from, to int)

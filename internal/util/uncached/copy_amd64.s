@@ -20,6 +20,10 @@ line:
 more:
 	CMPQ AX, CX
 	JB   line
-	SFENCE
 	VZEROUPPER
+	RET
+
+// func Fence()
+TEXT ·Fence(SB), NOSPLIT, $0-0
+	SFENCE
 	RET

@@ -10,3 +10,9 @@ func Begin(dst, src []byte) Copying {
 
 // Finish has nothing left to do.
 func (*Copying) Finish() {}
+
+// FinishUnfenced has nothing left to do.
+func (*Copying) FinishUnfenced() {}
+
+// Fence has nothing to wait for.
+func Fence() {}
