@@ -103,25 +103,36 @@ func (s Schedule) TimeOf(id uint64) int64 {
 	return ns
 }
 
-// timesOf gives the beam times of consecutive events, as TimeOf would. It divides only at the start of each step, and
-// from there adds the spacing and carries the remainder.
+// timesOf gives the beam times of consecutive events, as TimeOf would. It adds the spacing in fixed point, with 64 bits
+// for the fraction of a nanosecond. That is rounded up, and is worked out afresh before the excess could reach the least
+// true fraction, and so change a time.
 func (s Schedule) timesOf(first uint64, times []int64) {
 	for len(times) > 0 && first < s.events {
 		st := s.stepOf(first)
 		ns, rest := st.timeOf(first)
-		count := st.count
-		spacingNs, spacingRest := st.lengthNs/int64(count), uint64(st.lengthNs)%count
-		part := times[:min(uint64(len(times)), st.first+count-first)]
-		for i := range part {
-			part[i] = ns
-			less, borrow := bits.Sub64(rest+spacingRest, count, 0)
-			ns, rest = ns+spacingNs+1-int64(borrow), less+count&-borrow
-		}
+		part := times[:min(uint64(len(times)), st.first+st.count-first, math.MaxUint64/st.count)]
+		countUp(part, uint64(ns), st.fraction(rest), uint64(st.lengthNs)/st.count, st.fraction(uint64(st.lengthNs)%st.count))
 		first, times = first+uint64(len(part)), times[len(part):]
 	}
 	for i := range times {
 		times[i] = int64(s.length)
 	}
+}
+
+// countUp fills times with the whole parts of a number that rises by a step.
+func countUp(times []int64, whole, fraction, wholeStep, fractionStep uint64) {
+	for i := range times {
+		times[i] = int64(whole)
+		var carry uint64
+		fraction, carry = bits.Add64(fraction, fractionStep, 0)
+		whole, _ = bits.Add64(whole, wholeStep, carry)
+	}
+}
+
+// fraction is rest divided by the step's count, in units of 2^-64, and rounded up.
+func (st *step) fraction(rest uint64) uint64 {
+	fraction, _ := bits.Div64(rest, st.count-1, st.count)
+	return fraction
 }
 
 func (s Schedule) stepOf(id uint64) *step {

@@ -120,27 +120,32 @@ func (m *mix) Pick(id uint64) int {
 	return int(picked[0])
 }
 
-// PickAll gives the collisions of consecutive events.
+// PickAll gives the collisions of consecutive events. Busy events are rare, so it first takes all for ordinary ones.
 func (m *mix) PickAll(first uint64, picked []int32) {
-	train, into := first/m.burst, first%m.burst
-	for state := m.pickKey + first*golden; len(picked) > 0; train, into = train+1, 0 {
-		spans := &m.ordinary
+	done := m.pickOrdinary(first, picked)
+	m.pickFrom(&m.ordinary, first+uint64(done), picked[done:])
+	for train, into := first/m.burst, first%m.burst; len(picked) > 0 && m.busyBelow > 0; train, into = train+1, 0 {
+		events := min(uint64(len(picked)), m.burst-into)
 		if scramble(m.trainKey+train*golden)>>11 < m.busyBelow {
-			spans = &m.busy
+			m.pickFrom(&m.busy, first, picked[:events])
 		}
-		part := picked[:min(uint64(len(picked)), m.burst-into)]
-		for i := range part {
-			hash, process := scramble(state), 0
-			for hash>>11 >= m.bounds[process] {
-				process++
-			}
-			if s := &spans[process]; s.bounds == nil { // the usual case of pick, which is too long to be inlined
-				part[i] = int32(s.first + scaleTo(scramble(hash), s.count))
-			} else {
-				part[i] = int32(s.pick(scramble(hash)))
-			}
-			state += golden
+		first, picked = first+events, picked[events:]
+	}
+}
+
+// pickFrom gives the collisions that consecutive events show if they are all of one kind, ordinary or busy.
+func (m *mix) pickFrom(spans *[processes]span, first uint64, picked []int32) {
+	state := m.pickKey + first*golden
+	for i := range picked {
+		hash, process := scramble(state), 0
+		for hash>>11 >= m.bounds[process] {
+			process++
 		}
-		picked = picked[len(part):]
+		if s := &spans[process]; s.bounds == nil { // the usual case of pick, which is too long to be inlined
+			picked[i] = int32(s.first + scaleTo(scramble(hash), s.count))
+		} else {
+			picked[i] = int32(s.pick(scramble(hash)))
+		}
+		state += golden
 	}
 }

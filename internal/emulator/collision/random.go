@@ -22,11 +22,12 @@ const (
 	forTrain
 )
 
-const golden = 0x9e3779b97f4a7c15
+// These are the step of the state, and the two factors that scramble it.
+const golden, firstFactor, secondFactor = 0x9e3779b97f4a7c15, 0xbf58476d1ce4e5b9, 0x94d049bb133111eb
 
 func scramble(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
+	x = (x ^ x>>30) * firstFactor
+	x = (x ^ x>>27) * secondFactor
 	return x ^ x>>31
 }
 

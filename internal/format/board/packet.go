@@ -48,10 +48,7 @@ func (h *PacketHead) Lay(message []byte, ends []uint32) (data []byte) {
 	for _, field := range [...]uint64{uint64(h.StartUnixNs), h.First, uint64(h.FirstNs), uint64(h.LastNs)} {
 		b = le.AppendUint64(b, field)
 	}
-	for _, end := range ends {
-		b = le.AppendUint32(b, end)
-	}
-	if len(ends)%2 == 1 {
+	if b = words.Append(b, ends); len(ends)%2 == 1 {
 		b = le.AppendUint32(b, 0)
 	}
 	return message[len(b):]
