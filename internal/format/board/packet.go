@@ -97,7 +97,11 @@ func (h *PacketHead) ParseIndex(index []byte, bytes int, spare []uint32) (offset
 		n := min(events-done, step)
 		offsets = slices.Grow(offsets, n)[:1+done+n]
 		words.Read(offsets[1+done:], index[4*done:])
-		for i, end := range offsets[1+done:] {
+		if words.Rise(offsets[done:]) {
+			at = offsets[done+n]
+			continue
+		}
+		for i, end := range offsets[1+done:] { // there is an empty record, or a mistake
 			if end < at || end%8 != 0 {
 				return nil, Refuse(CodeMalformed, "event %d ends at byte %d of its packet's data, after one that ends at %d: ends must rise by multiples of 8", h.First+uint64(done+i), end, at)
 			}

@@ -1,6 +1,5 @@
-// Package words moves lists of 32-bit numbers to and from their little-endian bytes with one copy. That matters where
-// the memory is not in the cache, since the processor then streams it, and a loop waits for each line
-// (journal/a-readouts-wake-ups.md).
+// Package words copies and scans lists of 32-bit numbers, many at a time. That matters where the memory is not in the
+// cache, since the processor then streams it, and a plain loop waits for each line (journal/a-readouts-wake-ups.md).
 package words
 
 import (

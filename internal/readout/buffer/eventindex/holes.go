@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/util/words"
 )
 
 // A hole is a range of marked IDs of which the readout has received no fragment. The dispatcher uses holes to tell
@@ -32,7 +33,7 @@ func (ix *Index) NoteHoles(nextID uint64) {
 // noteEmptyRecords records the events of a batch that have no bytes. Version 1 of the board protocol gives such a record
 // to every ID that its feeder has passed over.
 func (ix *Index) noteEmptyRecords(b *Batch) {
-	if b.Spilled() {
+	if b.Spilled() || words.Rise(b.Parts[0].Offsets) {
 		return
 	}
 	offsets := b.Parts[0].Offsets
