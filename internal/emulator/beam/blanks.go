@@ -35,8 +35,7 @@ const (
 // fragment.
 type blanks struct {
 	bytes  []byte
-	starts []int    // of each record, and the end of the last
-	sizes  []uint32 // of each record
+	starts []int // of each record, and the end of the last
 	// tails has a bit for each 8-byte word of bytes, set where a tail begins.
 	tails []byte
 }
@@ -51,7 +50,7 @@ func newBlanks(collisions, firstBoard, boards int, payload func(collision, board
 				return nil, fmt.Errorf("collision %d is too large at board %d: an event may have %d bytes", c, board, event.MaxEventBytes)
 			}
 		}
-		b.starts, b.sizes = append(b.starts, b.starts[c]+size), append(b.sizes, uint32(size))
+		b.starts = append(b.starts, b.starts[c]+size)
 	}
 	total := b.starts[collisions] + margin
 	b.bytes, b.tails = allocateHuge(total), make([]byte, total/64+1)

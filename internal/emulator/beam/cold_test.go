@@ -37,7 +37,7 @@ func BenchmarkRound(b *testing.B) {
 	for i := range generators {
 		g, shared := &generators[i], source.blanks
 		g.Source, g.ring = *source, allocateHuge(4<<20)
-		g.blanks = &blanks{bytes: allocateHuge(len(shared.bytes)), starts: slices.Clone(shared.starts), sizes: slices.Clone(shared.sizes), tails: slices.Clone(shared.tails)}
+		g.blanks = &blanks{bytes: allocateHuge(len(shared.bytes)), starts: slices.Clone(shared.starts), tails: slices.Clone(shared.tails)}
 		copy(g.blanks.bytes, shared.bytes)
 		clear(g.ring)
 		emit(g, 0)

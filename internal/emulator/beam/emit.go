@@ -49,8 +49,10 @@ func (b *Batch) Draw(s *Source, schedule Schedule, events ids.Range) (sizes []ui
 	b.collisions, b.times, b.sizes = slices.Grow(b.collisions[:0], n+prefetchAhead)[:n], slices.Grow(b.times[:0], n)[:n], slices.Grow(b.sizes[:0], n)[:n]
 	s.pickAll(b.first, b.collisions[:n+prefetchAhead])
 	schedule.timesOf(b.first, b.times)
-	sizes = b.sizes
-	lookUp(sizes, s.blanks.sizes, b.collisions)
+	sizes, starts := b.sizes, s.blanks.starts
+	for i, c := range b.collisions {
+		sizes[i] = uint32(starts[c+1] - starts[c])
+	}
 	if s.spoiler.below[Fatal] > 0 || len(s.faults)+len(s.gains) > 0 {
 		for i, beamNs := range b.times {
 			if _, mine := s.spoils(b.first + uint64(i)); mine || s.faultsAt(beamNs) != nil {
@@ -61,15 +63,6 @@ func (b *Batch) Draw(s *Source, schedule Schedule, events ids.Range) (sizes []ui
 		}
 	}
 	return sizes
-}
-
-// lookUp is a function of its own so that all it needs stays in registers.
-//
-//go:noinline
-func lookUp(sizes, table []uint32, collisions []int32) {
-	for i, c := range collisions[:len(sizes)] {
-		sizes[i] = table[c]
-	}
 }
 
 func (b *Batch) appendAltered(dst []byte, i int, fill ids.Fill) []byte {
