@@ -248,6 +248,9 @@ func (r *rig) run(d time.Duration) {
 			}
 		}
 		for _, o := range r.Assign(r.now, orders) {
+			if o.Setting.Early { // the slow readouts then matter only to the choice of a witness, which the rig leaves out
+				o.Setting.FetchedLast = ""
+			}
 			r.nodes[slices.IndexFunc(r.nodes, func(n *node) bool { return n.record == o.To })].obey(o)
 		}
 	}

@@ -181,12 +181,12 @@ func TestRule4TheLevelIsComputed(t *testing.T) {
 			t.Errorf("%.0f%% of the beam was at two levels: %.1f", 100*share, r.atLevel[:12])
 		}
 	})
-	// Only larger slices relieve it, and they are at their largest from level 7 on.
+	// Only larger slices relieve it. That they are at their largest from level 7 on is an estimate, which dead time outweighs.
 	forSeeds(t, "no level carries the beam", func(sh *shape) { sh.spill = 0.2 }, func(t *testing.T, r *rig) {
 		r.ports[startMachine].speed = 0.6
 		r.run(2 * react)
 		got := r.measure(10 * s)
-		if share, level := got.steadiness(); share < 0.95 || level > 7 || got.built < 0.95*10*0.6/(1-r.message*(1-1/mostEnlarged)) {
+		if got.atLevel[r.levels-1] < 0.99*got.built || got.deadBelowTop > 0 || got.built < 0.95*10*0.6/(1-r.message*(1-1/mostEnlarged)) {
 			t.Errorf("it built %.1f s of 10, at the levels %.1f", got.built, got.atLevel[:12])
 		}
 	})

@@ -102,6 +102,8 @@ type prices struct {
 	eventBytes      float64
 	// lastShare is the share of the last boards' fragments that attempts fetch. It is 0 until one has ended.
 	lastShare float64
+	// lastEvents is the events over which that has been measured.
+	lastEvents float64
 }
 
 // fetching is the cost to a builder's port or to a readout, in whole events. firstStep is the share of the boards that every event needs.
@@ -123,7 +125,9 @@ func (p *prices) stores(w work) float64 {
 // a price that is too low makes slices so large that every one of them is.
 func (p *prices) learn(w work, r wire.Result) {
 	if w.last > 0 {
-		p.learnLast(r.LastShare, w.last)
+		// The guess can be eight times too low, so the first results count for more.
+		p.learnLast(r.LastShare, w.last*max(2*guessEvents/(p.lastEvents+guessEvents/8), 1))
+		p.lastEvents += w.last
 	} else if w.judged > w.unjudged {
 		p.judging.learn(float64(r.JudgingCPU), w.judged, w.examined)
 	}

@@ -64,7 +64,7 @@ type ladder struct {
 	spent bool
 	// overloaded means that memory and spill have stopped absorbing the shortfall.
 	overloaded bool
-	// inherited is where the last dispatcher stood. It holds until this one has measured the site, or from inheritedUntil on has no long backlog.
+	// inherited is where the last dispatcher stood. The floor stays there until this one has measured the site, or from inheritedUntil on has no long backlog.
 	inherited      Rung
 	inheritedUntil time.Duration
 }
@@ -76,7 +76,7 @@ func (pl *Planner) Follow(costs wire.MenuCosts) {
 		return
 	}
 	if len(l.declared.Levels) > 0 { // another menu asks for other boards
-		pl.capacity.prices.lastShare = 0
+		pl.capacity.prices.lastShare, pl.capacity.prices.lastEvents = 0, 0
 	}
 	l.declared, l.undeclared, l.levels, l.steps = costs, 0, slices.Clone(costs.Levels), stepsOf(costs.Levels)
 	l.at = min(l.at, len(l.steps)-1)
@@ -94,6 +94,9 @@ func (l *ladder) learnFetched(s step, share float64, tooLarge bool) {
 		l.levels[i].Fetched = min(cost.Fetched+max(l.undeclared, 0), 1)
 	}
 }
+
+// losslessSteps is how many steps come before the first with early prescales.
+const losslessSteps = 3
 
 // stepsOf lists the steps that a menu's levels allow, from the one that loses least.
 func stepsOf(levels []wire.LevelCost) []step {
@@ -118,10 +121,7 @@ func (pl *Planner) adjusted(s step) step {
 // step is how the next slice is to be built.
 func (pl *Planner) step() step {
 	l := &pl.ladder
-	if l.inherited.Early && len(l.levels) > 0 {
-		return pl.adjusted(step{level: min(l.inherited.Level, len(l.levels)-1), early: true})
-	}
-	return pl.adjusted(l.steps[l.at])
+	return pl.adjusted(l.steps[max(l.at, pl.onFloor())]) // a successor has a floor before it knows the menu
 }
 
 // inherit takes the rung of a builder's last slice. Under overload, a new dispatcher that began
@@ -133,6 +133,7 @@ func (pl *Planner) inherit(now time.Duration, recent Rung, lastShare float64) {
 	}
 	if recent.Early && recent.Level >= l.inherited.Level {
 		l.inherited, l.inheritedUntil = recent, now+pl.timing.Buffer/2
+		pl.floor.height = max(pl.floor.height, recent.Level+1)
 	}
 	if recent.FetchedLast.Len() > l.last.Len() {
 		pl.setLast(recent.FetchedLast)
@@ -202,6 +203,11 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 	l, t := &pl.ladder, pl.timing
 	if l.inherited != (Rung{}) && (pl.capacity.measured || now > l.inheritedUntil && b.reach <= heldBacklog*b.room) {
 		l.inherited, l.overloaded = Rung{}, true
+		if !pl.capacity.measured && pl.floor.rises == 0 { // there is nothing to build
+			pl.floor.height = 0
+		}
+	} else if l.inherited.Early {
+		pl.floor.eased = 0
 	}
 	pl.judgeProbe(now)
 	pl.dropRecoveredReadouts()
@@ -218,9 +224,8 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 	}
 	pl.weighSpill(now, b, whole)
 	losing := now+t.Park < pl.memory.losingUntil
-	cornered := pl.behind(b, mostBacklog) && b.unfinished > allowedBacklog*b.room && pl.capacity.eventsPerS() < pl.rate && !pl.spills.absorbs
 	switch {
-	case (losing || cornered) && working > t.Buffer/2+t.Park: // dead time that no outage explains outweighs any estimate, even just before it begins
+	case pl.floor.pressed:
 		l.overloaded = true
 	case l.overloaded:
 		l.overloaded = whole < pl.rate*(1+tolerance) || b.queued > heldBacklog*b.room
@@ -237,11 +242,12 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 		l.at = 0
 	case l.parked.trying:
 		l.at = l.topJudging()
-	case losing:
+	case pl.floor.pressed:
 		l.at = pl.lowestStep(math.Inf(1), most)
 	default:
 		l.at = pl.lowestStep(pl.needed(b), pl.mostOf(pl.openSteps(b)))
 	}
+	l.at = max(l.at, pl.onFloor())
 	pl.holdSpill(b, most)
 }
 
@@ -297,9 +303,6 @@ func (pl *Planner) needsCertainty(lasted time.Duration) bool {
 
 // needed is the events a second that a step must carry to bring the backlog to where it is held. It is infinite if the best step is called for.
 func (pl *Planner) needed(b backlog) float64 {
-	if b.reach > mostBacklog*b.room {
-		return math.Inf(1)
-	}
 	// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.
 	if pl.buffer.fill > pl.buffer.marks().heldFill && pl.capacity.limitOf(theFarm) != nil {
 		return math.Inf(1)
@@ -316,7 +319,11 @@ func (pl *Planner) openSteps(b backlog) []step {
 		return steps
 	}
 	shortfall := max(pl.rate*(1-tolerance)-pl.mostOf(steps[:last]), 0)
-	if pl.coming(b)+shortfall*2*pl.timing.Buffer.Seconds() < mostBacklog*b.room {
+	near := mostBacklog
+	if pl.ladder.at == last { // while it is in use, the others seem to carry more than they would
+		near = allowedBacklog
+	}
+	if pl.coming(b)+shortfall*2*pl.timing.Buffer.Seconds() < near*b.room {
 		return steps[:last]
 	}
 	return steps
@@ -338,7 +345,7 @@ func (pl *Planner) lowestStep(needed, most float64) int {
 		if i < l.at {
 			margin = 1 + tolerance
 		}
-		if carried := pl.carries(s); carried > 0 && carried >= min(needed*margin, most*(1-sameCapacity)) {
+		if carried := pl.carries(s); i >= pl.onFloor() && carried > 0 && carried >= min(needed*margin, most*(1-sameCapacity)) {
 			return i
 		}
 	}

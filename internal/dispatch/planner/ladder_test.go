@@ -16,6 +16,8 @@ func TestResultsOutweighAnEstimateBeforeTheMemoryRunsOut(t *testing.T) {
 		c, room := &pl.capacity, pl.rate*pl.timing.Buffer.Seconds()
 		c.limits = []limit{{resource: resource{model.ReadoutResource, 7}, perS: 1.5 * pl.rate}}
 		c.resuming, c.recent = false, sums{elapsed: 1, done: wholeEvent.times(pl.rate / 2)}
+		g := gauges{room: room, inMemory: filled * room, unfinished: filled * room, rate: pl.rate, moved: time.Minute}
+		pl.floor.follow(pl.timing, time.Minute, tickEvery, g, len(pl.ladder.levels))
 		pl.climb(time.Minute, tickEvery, backlog{unfinished: filled * room, queued: filled * room / 2, reach: filled * room, room: room})
 		if pl.Ladder().Early != sheds {
 			t.Errorf("half of the beam gets through, the memory is %v full, and the rung is %+v", filled, pl.Ladder())

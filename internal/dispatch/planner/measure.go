@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/wire"
@@ -21,6 +22,7 @@ type flow struct {
 	// liveUntil is Timing.Park after the last slice of the live beam became durable.
 	liveUntil time.Duration
 	given     time.Duration // when the youngest attempt was given
+	moved     time.Duration // as in gauges
 }
 
 // Typical is how long the mean attempt takes, or 0 until one has ended.
@@ -50,6 +52,9 @@ func (pl *Planner) Hear(now time.Duration, r *wire.Report, wasSilent bool) {
 	}
 	pl.inherit(now, r.Recent, r.RecentLastShare)
 	pl.noteLaggards(now, r.Laggards)
+	if slices.ContainsFunc(r.Laggards, func(l wire.Laggard) bool { return l.Records > 0 }) {
+		pl.flow.moved = now
+	}
 }
 
 // NoteStored takes the result of any slice of so many events, for what it has put into the buffer.
@@ -66,6 +71,7 @@ func (pl *Planner) Measure(now time.Duration, a *Attempt, r wire.Result) (own, u
 	f, events := &pl.flow, float64(a.Events)
 	took := min(now-a.Given, pl.timing.Buffer/2) // one stall must not spoil the averages
 	asked := a.each.times(events)
+	f.moved = now
 	var done work
 	switch r.Ending {
 	case wire.Durable:

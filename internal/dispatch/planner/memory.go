@@ -32,6 +32,12 @@ type readoutLoad struct {
 	spilled bool // its spill has been seen to take events
 }
 
+// ring is a readout's memory, which has the events from oldest on, and room for so many.
+type ring struct {
+	fill, room float64
+	oldest     uint64
+}
+
 // memory is what the dispatcher knows of the readouts' memories. It keeps the worst of each figure.
 type memory struct {
 	readouts []readoutLoad
@@ -41,6 +47,11 @@ type memory struct {
 	// room is how many events fit in the memory that is nearest to full, which has those from oldest on. It is infinite if none is near.
 	room   float64
 	oldest uint64
+	// fullest is the same for the floor, which needs it from a lower fill on, and in a successor's first second too.
+	fullest ring
+	// began is when the first load came, if begun.
+	began time.Duration
+	begun bool
 
 	// busy is the highest share of time in which a readout machine's processors are in use.
 	busy    float64
@@ -54,7 +65,10 @@ type memory struct {
 // Load takes a readout's word on its buffer, which must come at least once in a quarter of Timing.Buffer.
 // It may be repeated. The zero Load stands for one that is silent, or is not waited for.
 func (pl *Planner) Load(now time.Duration, readout int, l Load) {
-	r := &pl.memory.readouts[readout]
+	m, r := &pl.memory, &pl.memory.readouts[readout]
+	if !m.begun && l != (Load{}) {
+		m.began, m.begun = now, true
+	}
 	if now-r.heard > pl.timing.Park || r.Load == (Load{}) {
 		r.since = now
 	}
@@ -80,6 +94,7 @@ func (pl *Planner) survey(now time.Duration) {
 		machines.all[i].processor, machines.all[i].heldUp, machines.all[i].catchingUp = 0, false, false
 	}
 	fullest := 0.5 // below this the fill says too little of the room
+	m.fullest = ring{fill: lowestMark / 2, room: math.Inf(1)}
 	for i := range m.readouts {
 		r := &m.readouts[i]
 		if now-r.heard > t.Park || r.Load == (Load{}) {
@@ -99,7 +114,14 @@ func (pl *Planner) survey(now time.Duration) {
 		if r.SpillFill > s.fill {
 			s.fill, s.fullest = r.SpillFill, i
 		}
-		if s.behind = s.behind || behind; r.MemoryFill == 0 || now-r.since < t.Buffer/2 {
+		justBack := now-r.since < t.Buffer/2
+		if r.MemoryFill > m.fullest.fill && (!justBack || r.since < m.began+t.Buffer/8) {
+			m.fullest = ring{r.MemoryFill, float64(max(r.events, 1)) / r.MemoryFill, r.Oldest}
+			if pl.spilling(r, behind) { // it is no fuller now than it was then
+				m.fullest.oldest = max(r.Oldest, pl.run.All().End-r.events)
+			}
+		}
+		if s.behind = s.behind || behind; r.MemoryFill == 0 || justBack {
 			continue
 		}
 		s.lagged = s.lagged || behind && !s.held && pl.capacity.blocked < t.Park
@@ -113,8 +135,12 @@ func (pl *Planner) survey(now time.Duration) {
 // spilling by itself. And if no slice gets through either, it would not hear of the dead time, which would only add to what it loses.
 func (pl *Planner) outdated(now time.Duration, r *readoutLoad, behind bool) bool {
 	lately := pl.timing.Buffer / 8
-	spilling := pl.config.SpillBytes > 0 && r.SpillFill < spillFull && !behind && !pl.spills.held
-	return now-r.changed > lately && (spilling || pl.capacity.blocked > lately)
+	return now-r.changed > lately && (pl.spilling(r, behind) || pl.capacity.blocked > lately)
+}
+
+// spilling reports whether a readout can be expected to move its old events to its spill.
+func (pl *Planner) spilling(r *readoutLoad, behind bool) bool {
+	return pl.config.SpillBytes > 0 && r.SpillFill < spillFull && !behind && !pl.spills.held
 }
 
 // InMemoryFrom is the first ID that is still live: its memory will run out unless it is built.

@@ -16,8 +16,9 @@ const (
 // parkedSpeed is what the farm delivers while it parks every event.
 type parkedSpeed struct {
 	// since is when the ladder came to such a step, and perS is the mean of the events a second that each builder has delivered there.
-	since time.Duration
-	perS  float64
+	// From stale on, that mean is too old, and the latest results stand in for it.
+	since, stale time.Duration
+	perS         float64
 	// The last trial began when perS was failedAt. That is 0 if there was none, or if parking turned out to be quicker.
 	failedAt float64
 	// The trial is on until trialEnds, and its outcome counts until forgotten.
@@ -39,16 +40,20 @@ func (pl *Planner) weighParking(now, elapsed time.Duration, b backlog) {
 	if now >= p.forgotten {
 		p.failedAt = 0
 	}
-	if pl.step().parking != parkAll || c.workingFor(now) == 0 {
+	parksAll := l.steps[l.at].parking == parkAll
+	if !parksAll || c.workingFor(now) == 0 {
 		p.since = now
 	}
 	// The first results are of slices from the step before.
 	lasted := now - p.since - t.Park
-	if lasted <= 0 {
-		return
+	if lasted > 0 {
+		p.perS += (c.eventsPerS()/c.builders - p.perS) * min(elapsed.Seconds()/min(lasted, t.Buffer/2).Seconds(), 1)
+		p.stale = now + parkedMemory
+	} else if now >= p.stale {
+		p.perS = c.eventsPerS() / c.builders
 	}
-	p.perS += (c.eventsPerS()/c.builders - p.perS) * min(elapsed.Seconds()/min(lasted, t.Buffer/2).Seconds(), 1)
-	failing := lasted > t.Buffer/2 && max(p.perS*c.builders, c.eventsPerS()) < pl.rate && b.reach > sureBacklog*b.room && c.bottleneck() == theFarm
+	overdue := lasted > t.Buffer/2 && b.reach > sureBacklog*b.room || parksAll && pl.floor.rose
+	failing := overdue && max(p.perS*c.builders, c.eventsPerS()) < pl.rate && c.bottleneck() == theFarm
 	provenQuicker := now < p.forgotten && p.failedAt == 0
 	if failing && !provenQuicker && pl.farmSpeed.judgingPerS > hopelessBelow*p.perS {
 		p.failedAt, p.trying, p.trialEnds, p.forgotten = p.perS, true, now+t.Buffer/2, now+parkedMemory

@@ -86,6 +86,7 @@ type Planner struct {
 	sweeping float64
 
 	// This is what it has decided.
+	floor       floor
 	ladder      ladder
 	spills      spills
 	buffer      buffer
@@ -105,7 +106,7 @@ func New(c Config, run Run) *Planner {
 		config: c, timing: c.Timing, run: run, capacity: newCapacity(c), lags: make([]lag, c.Readouts),
 		parkingRoom: newParkingRoom(c.Nodes),
 		sizer:       sizer{sliceBytes: timing.SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
-		memory:      memory{readouts: make([]readoutLoad, c.Readouts), losingUntil: math.MinInt64},
+		memory:      memory{readouts: make([]readoutLoad, c.Readouts), losingUntil: math.MinInt64 / 2},
 		buffer:      buffer{bytes: float64(max(c.BufferBytes, 1)), protected: protectedInflow{reserve: c.ProtectedReserve}},
 		ladder:      ladder{steps: stepsOf(nil)},
 	}
@@ -131,6 +132,7 @@ func (pl *Planner) Tick(now, elapsed time.Duration, builders float64, open int) 
 	pl.sliceSize.follow(pl.flow.pace, elapsed, !pressed && !pl.ladder.short)
 	pl.followCalm(elapsed, !pressed && !pl.ladder.short && !pl.ladder.overloaded)
 	pl.steerBuffer(now, open)
+	pl.floor.follow(t, now, elapsed, pl.gauges(), len(pl.ladder.levels))
 	if c.builders > 0 { // no step would help a site that has no builder
 		pl.climb(now, elapsed, b)
 	}

@@ -42,6 +42,9 @@ func (pl *Planner) Plan(now time.Duration, r ids.Range, age time.Duration, again
 	} else if !s.Spilled {
 		s.ParkAfter = pl.parkAfter(s.step, age)
 	}
+	if s.step.early { // so that no board of a slow readout is fetched as a witness
+		s.FetchedLast = pl.ladder.last
+	}
 	s.each, s.Level, s.Early = s.step.work(pl.ladder.levels), s.step.level, s.step.early
 	s.ParkBusy = s.step.parking == parkBusy || s.step.early && s.step.parking == parkAll
 	size := pl.sliceEvents(sliceBytes, s.each)

@@ -67,9 +67,13 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 		judgingNs = min(judgingNs, cpu)
 	}
 	events := float64(SliceEvents(bytes, s.eventBytes, judgingNs*prices.judging.of(each.judged, each.examined)))
+	atWorst := each
+	if prices.lastShare == 0 { // the algorithms may ask for the slow readouts' boards in every event
+		atWorst.last = 0
+	}
 	for _, l := range pl.capacity.limits { // the slices that may always be in flight must not outlast their deadline in a readout's queue
 		if longest := pl.longestAt(l.resource); longest > 0 {
-			events = min(events, max(longest.Seconds()/pl.capacity.seconds(l, each), pl.rate*pl.timing.Gather.Seconds(), 1))
+			events = min(events, max(longest.Seconds()/pl.capacity.seconds(l, atWorst), pl.rate*pl.timing.Gather.Seconds(), 1))
 		}
 	}
 	if l := &pl.ladder; !pl.capacity.measured && (l.inherited.Early || !l.last.Empty()) { // the last dispatcher knew of a limit, and this one does not yet

@@ -34,7 +34,7 @@ func (l *LastSlice) note(now time.Duration, a *Attempt) {
 func (l *LastSlice) noteResult(r wire.Result) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if r.Ending == wire.Durable && r.LastShare > 0 {
+	if r.Ending == wire.Durable && r.LastShare > 0 && !l.rung.Early { // under early prescales it is far lower
 		l.lastShare = (3*cmp.Or(l.lastShare, r.LastShare) + r.LastShare) / 4
 	}
 }

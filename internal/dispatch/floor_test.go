@@ -1,0 +1,60 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+)
+
+func TestHalfOfTheFarmTriesPrescalesBeforeParkingLosesBeam(t *testing.T) {
+	r := newRig(large(1).with(dearParking))
+	r.judging, r.parkingCost = 0.8, 14
+	r.run(2 * s)
+	r.kill(2)
+	if lostOnlyAtFirst(t, r) {
+		t.Error(r)
+	}
+}
+
+// A noisy board leaves its readout's port 37% of what whole events need, and shortens its ring. The load is steady, and
+// the first step of the ladder carries it. The estimates keep coming down, and the ring is too short to absorb that.
+func TestANoisyBoardHasNoDeadTimeOnceTheLadderIsClimbed(t *testing.T) {
+	lostOnceSettled := func(ring time.Duration) (lost float64) {
+		r := newRig(small(4, len(charmPrescales), 2, 0))
+		r.run(2 * s)
+		r.ports[0].speed, r.ports[0].ring = 0.37, ring
+		r.run(3 * s)
+		carried := 0
+		for range 12 {
+			second := r.measure(s)
+			if lost += second.deadTime; second.deadTime == 0 && second.early > 0.95 {
+				carried++
+			}
+		}
+		if carried < 3 {
+			t.Fatalf("building in two steps does not carry this beam: %v", r)
+		}
+		return lost
+	}
+	if lost := lostOnceSettled(rigBuffer); lost > 0 {
+		t.Fatalf("with its usual ring, the readout loses %.2f s of beam", lost)
+	}
+	if lost := lostOnceSettled(300 * ms); lost > 0 {
+		t.Errorf("with a short ring, the readout loses %.2f s of beam", lost)
+	}
+}
+
+// The witness of a slice in two steps is one board of every event, which is too much for a slow readout.
+func TestSlicesInTwoStepsNameTheSlowReadouts(t *testing.T) {
+	r := newRig(large(1).with(noSpill))
+	r.run(2 * s)
+	r.ports[slowMachine].speed, r.spillCost = 0.12, 0
+	r.run(4 * s)
+	if !r.Ladder().Early {
+		t.Fatalf("fetching the readout last carries this beam: %v", r)
+	}
+	for _, a := range r.attempts {
+		if a.plan.Early && !a.plan.FetchedLast.Has(slowMachine*r.readouts/r.machines) {
+			t.Fatalf("a slice has %+v", a.plan.Rung)
+		}
+	}
+}
