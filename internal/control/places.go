@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // fragmentsDueWithin is how long the other readouts may take events before a spare that has had none counts as uncabled.
@@ -57,17 +58,24 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	if err == nil && stoodBy {
 		err = checkNotResting(lg, m, claim)
 	}
+	byPerson := !stoodBy && !m.Place.WasHeldBy(beat.Node) && claim.HolderSilent
 	if err == nil {
-		byPerson := !stoodBy && !m.Place.WasHeldBy(beat.Node) && claim.HolderSilent
 		if leaving := l.checkLeaving(lg, m.Place.At(m.Node), byPerson, now); leaving != nil {
 			err = rpc.ErrConflict.With("%s also runs at %s, and cannot have the place yet: %v", beat.Node.Name(), beat.Node.DataAddr(), leaving)
 		}
 	}
 	if err == nil {
+		if !byPerson {
+			l.noteLeftBacklog(lg, m.Place.At(m.Node), now)
+		}
 		if stoodBy && !claim.Fed {
 			lg.LendPlace(beat.Node, now)
 		}
 		return verdict{}
+	}
+	if left := lg.Orders().LeftBacklogFor(m.Place.At(m.Node)); left != nil && left.At.SameAddress(beat.Node) {
+		err = rpc.ErrConflict.With("%s has its place at %s, and may have events of fill %d only at %s. Keep that running until the fill is built",
+			beat.Node.Name(), m.Place.At(m.Node).DataAddr(), left.Fill, beat.Node.DataAddr())
 	}
 	v := verdict{misfit: err, refused: true, stranger: true, unfit: unfit}
 	if errors.Is(err, rpc.ErrConflict) && m.Place.StandsBy(claim) {
@@ -157,18 +165,18 @@ func (l *leader) checkMove(lg *ledger.Ledger, request userapi.MoveReadout, now t
 // longestWaitForBacklog is enough for a readout's process to be restarted.
 const longestWaitForBacklog = 10 * time.Second
 
-// checkLeaving says whether a place may leave its holder. Every move asks it, since no builder fetches from a former holder.
+// checkLeaving says whether a place may leave its holder. Every move asks it.
 //
 // byPerson means that an operator commands the move, or has started a spare for a holder that is gone. That gives up a silent
 // holder at once. But nothing would send a running holder's events again, so that one must have none.
 //
-// Any other move counts on the boards to have their last readout_buffer of beam. What is older is in the holder's spill alone.
-// So a running holder must have a short backlog, which leaves time for the move. A silent one may be restarting, and is waited
-// for until the wait has lasted as long as the beam that the move would lose.
+// After any other move, the new holder fetches what it lacks from the old one (noteLeftBacklog). Even so, a running holder keeps
+// the place until its backlog is short, so that no fill needs both machines for long. If a silent holder's backlog could not be
+// fetched, that holder is waited for until the wait has lasted as long as the beam that the move would lose.
 func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, now time.Time) error {
 	holder, buffer := l.roster.pulses([]ledger.Member{{Node: at}})[0], l.site.ReadoutBuffer
 	if l.roster.Late(holder, now) {
-		if byPerson || now.Sub(cmp.Or(holder.At, l.roster.Began)) >= l.roster.LateAfter+l.waitForBacklog(lg, holder) {
+		if byPerson || canLeaveBacklog(lg) && len(lg.Orders().Late) == 0 || now.Sub(cmp.Or(holder.At, l.roster.Began)) >= l.roster.LateAfter+l.waitForBacklog(lg, holder) {
 			return nil
 		}
 		return fmt.Errorf("%s at %s may have a backlog in its spill, and may be restarting; if it will not be back, give `kestrel node move`", at.Name(), at.DataAddr())
@@ -180,6 +188,24 @@ func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, no
 		return fmt.Errorf("%s at %s may have the only copy of its backlog; keep it running and fed until that is built", at.Name(), at.DataAddr())
 	}
 	return nil
+}
+
+// canLeaveBacklog reports whether a new holder would fetch the old one's backlog. It does so only for an open fill.
+func canLeaveBacklog(lg *ledger.Ledger) bool {
+	return lg.SiteVersion() >= siteversion.Fourth && len(lg.Orders().Open) > 0
+}
+
+// noteLeftBacklog records the backlog of a holder that is losing its place, if that may have the only copy of some events.
+// A silent holder has lost its memory, and spills only what is older than half of readout_buffer.
+func (l *leader) noteLeftBacklog(lg *ledger.Ledger, at site.Node, now time.Time) {
+	holder := l.roster.pulses([]ledger.Member{{Node: at}})[0]
+	backlog, known := l.roster.backlogOf(holder)
+	if l.roster.Late(holder, now) && (l.site.SpillBytes == 0 || known && backlog <= l.site.ReadoutBuffer/2) || known && backlog <= 0 || !canLeaveBacklog(lg) {
+		return
+	}
+	const slack = 2 // the block that has begun, and one for the clocks
+	fill := lg.Orders().Fill
+	lg.LeaveBacklog(model.LeftBacklog{At: at, Fill: fill.Number, Blocks: uint64(max(now.Sub(fill.Start), 0)/fill.Block) + slack}, now)
 }
 
 // waitForBacklog returns how much longer a late holder is waited for. If this leader has never heard it, the other readouts

@@ -261,16 +261,6 @@ func TestAPlaceThatTwoSparesHaveBorrowedReturnsToItsOwnMachine(t *testing.T) {
 	}
 }
 
-func TestAHolderThatRebootsKeepsItsBacklogBesideASpare(t *testing.T) {
-	d := newDoor(t)
-	old, spare := &nodeapi.Heartbeat{Node: d.site.Nodes[0], Backlog: time.Hour}, &nodeapi.Heartbeat{Node: d.site.Nodes[0], Spare: true, Fed: true}
-	spare.Node.Host = "spare"
-	d.knock(time.Second, old, spare)
-	d.knock(time.Minute, spare)
-	old.Boot++
-	openbug.Expect(t, d.knock(time.Minute, old, spare) == "spare", "nobody fetches the spill of a machine that has lost its place")
-}
-
 func TestASitesOnlyReadoutGetsItsPlaceBackFromAnUncabledSpare(t *testing.T) {
 	d, old, spare := lendPlace(t)
 	d.knock(time.Minute, spare)
@@ -302,26 +292,4 @@ func TestANewLeaderTakesAnUnheardHoldersBacklogFromTheOtherReadouts(t *testing.T
 			t.Errorf("with %s, the readout is at %s after %v, and at %s a second later", name, early, c.wait+time.Second, late)
 		}
 	}
-}
-
-func TestANewLeaderThatHearsNoReadoutWaitsForTheHolderOfAnOpenFill(t *testing.T) {
-	c := newCluster(t)
-	c.startRun()
-	running, began := c.servers[2].leader.Load(), time.Now()
-	l := &leader{site: running.site, roster: newRoster(len(c.site.Nodes), began)}
-	running.apply(func(lg *ledger.Ledger, _ time.Time) {
-		for wait, leaves := range map[time.Duration]bool{longestWaitForBacklog - time.Second: false, longestWaitForBacklog: true} {
-			if err := l.checkLeaving(lg, c.site.Nodes[0], false, began.Add(l.roster.LateAfter+wait)); (err == nil) != leaves {
-				t.Errorf("once the holder is %v late: %v", wait, err)
-			}
-		}
-	})
-}
-
-func TestAPlaceDoesNotFollowARestartedFeederAwayFromAShortBacklog(t *testing.T) {
-	d, old, spare := lendPlace(t)
-	spare.Fed, spare.Backlog = true, d.site.ReadoutBuffer*2/5
-	d.knock(time.Second, spare)
-	old.Fed, spare.Fed = true, false
-	openbug.Expect(t, d.knock(time.Second, spare, old) != "spare", "a move counts on the feeder to send a short backlog again, which a restarted one cannot")
 }

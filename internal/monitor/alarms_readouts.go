@@ -99,6 +99,8 @@ func successionAlarms(o *observation) {
 		raise("readout_unreached", "uncalled_s", uncalledAfterS, model.Critical, "Running, but not reached by a dispatcher: ",
 			"Events may wait for it, or be built without it. Check the network between the readouts.")
 	}
+	raise("backlog_elsewhere", "backlog_elsewhere", 1, model.Warning, "Events wait for the machine that last had the place of: ",
+		"Start the readout on that machine, which `kestrel history` names. If it will not be back, give `kestrel node move` with the present holder's address.")
 	raise("readout_disk", "state_unsaved", 1, model.Warning, "Cannot write its state file: ",
 		"Make room on its disk, or replace it. The beam goes on, but a run ends only once some readout can write.")
 	raise("orders_refused", "orders_refused", 1, model.Critical, "Control does not know of a run that these readouts have taken: ",

@@ -30,6 +30,7 @@ func TestAReadoutsTroubleIsNamedInOneAlarm(t *testing.T) {
 		{[]gauges{flagging("readout_awaited", "readout-1"), {}}, "readout_awaited", "700 events a second", model.PartyNode, false},
 		{[]gauges{flagging("readout_skipped", "readout-1"), {}}, "readout_absent", "700 events a second", model.PartyNode, true},
 		{[]gauges{flagging("readout_out_of_step", "readout-1"), {}}, "marks_outvoted", "readout-1", model.PartyFeeder, false},
+		{[]gauges{{}, {"backlog_elsewhere": 1}}, "backlog_elsewhere", "readout-1", model.PartyNode, false},
 		{[]gauges{{}, {"state_unsaved": 1}}, "readout_disk", "readout-1", model.PartyNode, false},
 		{[]gauges{{}, {"orders_refused": 1}}, "orders_refused", "readout-1", model.PartyNode, false},
 		{ // readout-1 is cut off, and takes the others for silent

@@ -125,6 +125,7 @@ func (r *readout) follow(ctx context.Context) error {
 		if err := r.intake.take(fills, r.duty.reopen.Swap(nil)); err != nil {
 			return err
 		}
+		r.former.news.Ask()
 		r.intake.sweep(state.Orders.Epoch().Ended)
 		r.duty.takeDue.Await(ctx)
 	}

@@ -194,7 +194,7 @@ func (r *readout) answerCalls(_ context.Context, conn *link.Socket, in *wire.Rea
 		if err != nil {
 			return err
 		}
-		status := d.answer(&call)
+		status := r.answer(&call)
 		caller, frame = call.Claim, status.Append(frame[:0])
 		written, err := conn.Offer([][]byte{frame}) // a deadline is a timer, and is needed only if the socket is full
 		if err == nil && written < len(frame) {

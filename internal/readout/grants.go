@@ -47,8 +47,9 @@ type Sender struct {
 	Socket   Socket
 	Clock    pace.Clock
 
-	packing *packing // nil while no port is short, since bytes then cost less to send than to pack
-	turns   *turns   // nil for a sender that never waits for others
+	packing *packing    // nil while no port is short, since bytes then cost less to send than to pack
+	turns   *turns      // nil for a sender that never waits for others
+	former  *formerLink // nil for a sender that asks no former holder
 	turn    turn
 	waiter  buffer.Waiter
 	scratch buffer.Scratch
@@ -60,7 +61,15 @@ type Sender struct {
 
 func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
 	s := &Sender{Buffers: r.intake.bufferOf, Releases: &r.intake.releases, State: &r.duty.state, Socket: conn, Clock: pace.System, turns: r.turns}
-	s.scratch.Reads = &r.spillReads
+	if s.scratch.Reads = &r.spillReads; r.former != nil {
+		s.former = &formerLink{formerHolder: r.former}
+		defer s.former.close()
+	}
+	return r.answerGrants(ctx, conn, in, s, s.Answer)
+}
+
+// answerGrants has a sender answer the grants of one connection.
+func (r *readout) answerGrants(ctx context.Context, conn *link.Socket, in *wire.Reader, s *Sender, answer func(context.Context, *wire.Grant) error) error {
 	remote := !conn.Local()
 	conn.EnlargeSendBuffer()
 	conn.ProbeAmong(r.builders)
@@ -74,7 +83,7 @@ func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.R
 			if s.packing = nil; remote && (r.packing.port.sending(time.Now(), conn) || grant.Pack) {
 				s.packing = r.packing
 			}
-			err = s.Answer(ctx, &grant)
+			err = answer(ctx, &grant)
 		}
 		if err == nil && len(s.unsent) > 0 {
 			err = wire.Send(conn, s.unsent, callTimeout)
@@ -106,18 +115,25 @@ func (s *Sender) Answer(ctx context.Context, g *wire.Grant) error {
 		h.HoldSpill()
 	}
 	arrived := h != nil && s.await(ctx, h, span.End)
-	refusal := wire.Piece{Answer: s.State.Load().Fence(g.Fill, span, arrived)}
-	if refusal.Answer == wire.Sent {
-		switch err := s.read(ctx, h, g); {
-		case errors.Is(err, buffer.ErrGivenUp) || errors.Is(err, buffer.ErrReleased):
-			refusal = h.Refusal(span)
-		case errors.Is(err, buffer.ErrClosed), errors.Is(err, buffer.ErrDiskHangs):
-			refusal.Answer = wire.NotYet
-		default:
-			return err
-		}
+	if answer := s.State.Load().Fence(g.Fill, span, arrived); answer != wire.Sent {
+		return s.send(&wire.Piece{Answer: answer}, nil, false)
 	}
-	return s.send(&refusal, nil, false)
+	if s.former != nil && s.former.mayHave(h, g) {
+		return s.relay(ctx, h, g)
+	}
+	return s.answerFrom(ctx, h, g)
+}
+
+// answerFrom sends the records that a buffer has for a grant, or a refusal.
+func (s *Sender) answerFrom(ctx context.Context, h *buffer.Buffer, g *wire.Grant) error {
+	switch err := s.read(ctx, h, g); {
+	case errors.Is(err, buffer.ErrGivenUp) || errors.Is(err, buffer.ErrReleased):
+		return s.send(new(h.Refusal(g.Events.Span())), nil, false)
+	case errors.Is(err, buffer.ErrClosed), errors.Is(err, buffer.ErrDiskHangs):
+		return s.send(&wire.Piece{Answer: wire.NotYet}, nil, false)
+	default:
+		return err
+	}
 }
 
 // read sends the records that a grant asks for: straight from the buffer, or a copy of the parts.

@@ -30,6 +30,7 @@ type readout struct {
 	duty       *duty
 	packing    *packing
 	turns      *turns
+	former     *formerHolder
 	chores     chores
 	spillReads buffer.DiskReads
 
@@ -42,6 +43,7 @@ func Run(ctx context.Context, env node.Env) error {
 	defer r.intake.close()
 	r.spillReads.Patience = env.Site.ReadoutBuffer / 8
 	r.duty = newDuty(env, Buffers(r.intake.bufferOf))
+	r.former = newFormerHolder(env, r.intake.bufferOf, &r.duty.state)
 	r.intake.boards.StopOf = r.duty.stopOf
 	r.intake.boards.MayDrop = r.duty.mayDrop
 	r.intake.boards.Barred = r.duty.barred
@@ -62,7 +64,7 @@ func Run(ctx context.Context, env node.Env) error {
 	r.chores.do, r.intake.boards.BeforeMark = r.doChores, r.chores.offer
 
 	group, ctx := errgroup.WithContext(ctx)
-	dispatcher := host.NewServer(env, r.duty.answer)
+	dispatcher := host.NewServer(env, r.answer)
 	dispatcher.Adopt(r.duty.state.Load().Orders)
 	obey := func(orders model.Orders) {
 		r.intake.masked = orders.Masked
@@ -75,13 +77,14 @@ func Run(ctx context.Context, env node.Env) error {
 	group.Go(func() error { dispatcher.Run(ctx); return nil })
 	group.Go(func() error { return r.duty.strain.Run(ctx) })
 	group.Go(func() error { r.duty.save(ctx); return nil })
+	group.Go(func() error { r.former.watch(ctx); return nil })
 	group.Go(func() error { r.intake.lacked.keep(ctx); return nil })
 	group.Go(func() error {
 		return env.Heartbeats(ctx, r.duty.ready, obey, r.intake.amend, r.duty.nameLeftovers, r.duty.holdUpStart, r.duty.noteRefusal, dispatcher.Amend)
 	})
 	group.Go(func() error {
 		wire.Serve(ctx, peers, env.Node, env.Log, map[wire.Purpose]wire.Handler{
-			wire.ForGrants: r.serveGrants, wire.ForCalls: r.answerCalls, wire.ForMenus: r.serveMenu,
+			wire.ForGrants: r.serveGrants, wire.ForCalls: r.answerCalls, wire.ForMenus: r.serveMenu, wire.ForBacklog: r.serveBacklog,
 			wire.ForSlices: dispatcher.ServeBuilder, wire.ForStandby: dispatcher.ServeStandby,
 		}, env.AdmitPeer)
 		return nil

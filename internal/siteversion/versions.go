@@ -116,13 +116,13 @@ var Steps = []Step{
 			"control/ledger": "A record has the histograms of a family of menus. A store's record says whether its disk has a mark yet. " +
 				"A fill's record lists the events that blocks have gained since their boards were checked, and says whether its stop has returned without its feeders.",
 
-			"control/membership": "A readout's place lists the spares that have stood by.",
+			"control/membership": "A readout's place lists the spares that have stood by, names a former holder that has a backlog, and says after which fill its holder got it back.",
 
 			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind.",
 
 			"node/disks": "A place's note says where its proof lies, and has a twin and a stub. The previous program ignores them, so they are not gated.",
 
-			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders.",
+			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs.",
 
 			"proto/nodeapi": "A store says whether its mount leaves no note on its machine. A readout says how long its backlog is. " +
 				"Samples of the boards say which events they are from, and may have checksums and the results of searches. A report of blocks says whose feeders a stop waits for, and whether only spilled events are left. The previous program can ignore all of that.",
@@ -131,9 +131,9 @@ var Steps = []Step{
 
 			"proto/userapi": "A start, switch or move may bring histograms. An acknowledgement may call a change usual.",
 
-			"proto/wire": "Builders stand by for readouts too.",
+			"proto/wire": "Builders stand by for readouts too. A readout passes grants on to a former holder of its place, and its status may end with the IDs that wait for that holder.",
 
-			"readout/follower": "A readout saves where it ended the fill that it has let go last. The previous program ignores that.",
+			"readout/follower": "A readout saves where it ended the fill that it has let go last, and whether it has lost its place. The previous program ignores that.",
 		},
 	},
 	// The next site version goes here.

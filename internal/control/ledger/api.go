@@ -335,6 +335,10 @@ func (l *Ledger) ConfirmPlace(readout string, now time.Time) { l.presence.Confir
 
 func (l *Ledger) Join(node site.Node, now time.Time) error { return l.presence.Join(node, now) }
 
+func (l *Ledger) LeaveBacklog(left model.LeftBacklog, now time.Time) {
+	l.presence.LeaveBacklog(left, now)
+}
+
 func (l *Ledger) LendPlace(spare site.Node, now time.Time) { l.presence.LendPlace(spare, now) }
 
 func (l *Ledger) MoveReadout(who string, to site.Node, now time.Time) error {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 )
@@ -33,6 +35,11 @@ type Place struct {
 	// Standbys has the addresses of the spares that have stood by, oldest first. Such a spare only borrows the place even
 	// after it has restarted, since it may simply have booted before the holder.
 	Standbys []string `json:"standbys,omitempty"`
+	// AfterFill is the last fill that had ended when Holder got the place back from another machine, or 0. What it has of
+	// such a fill past the end, it took without the place.
+	AfterFill ids.Fill `json:"after_run,omitempty"`
+	// Left is the backlog that an earlier holder had when it lost the place, or zero.
+	Left model.LeftBacklog `json:"left,omitzero"`
 }
 
 // At returns where builders are to find the readout. listed is its entry in control's site file. An edit of that file
@@ -62,7 +69,10 @@ func (p *Place) Give(to, listed site.Node) (changed bool) {
 	} else if onSpare { // the listed machine had the place, though this ledger has never heard it
 		former = append(former, listed.DataAddr())
 	}
-	*p = Place{Holder: to, OnSpare: onSpare, Generation: p.Generation + 1, Former: newest(former), Standbys: p.Standbys}
+	*p = Place{Holder: to, OnSpare: onSpare, Generation: p.Generation + 1, Former: newest(former), Standbys: p.Standbys, Left: p.Left}
+	if p.Left.At.SameAddress(to) {
+		p.Left = model.LeftBacklog{}
+	}
 	return true
 }
 

@@ -25,7 +25,7 @@ func (l *lead) feederWait(now time.Time, t *tracker) (wait nodeapi.FeederWait) {
 	}
 	still := now.Sub(t.stopSeen)
 	for i := range t.readouts {
-		if f := &t.readouts[i]; !f.Mute && (!f.Ended || l.silent(now, i) && !t.drained()) {
+		if f := &t.readouts[i]; !f.Mute && (!f.Ended || (l.silent(now, i) || len(f.elsewhere) > 0) && !t.drained()) {
 			wait.Readouts, still = append(wait.Readouts, i), min(still, now.Sub(f.markedAt))
 			wait.StillFor = still
 		}
@@ -36,7 +36,8 @@ func (l *lead) feederWait(now time.Time, t *tracker) (wait nodeapi.FeederWait) {
 // withholdUnfed keeps from the builders the IDs for which a stopped fill's readout awaits a feeder. A mask may end that wait,
 // and a slice that had been given out before would be built without the mask. The readout's next marks bring the mask with them.
 //
-// It does the same for a readout that holds a backlog, which the builders would never get to while their slices wait.
+// It does the same for a readout that holds a backlog, which the builders would never get to while their slices wait,
+// and for the IDs for which a readout awaits a former holder of its place.
 func (s *session) withholdUnfed() {
 	l, t, d := s.lead, s.fill, s.dispatcher
 	var unfed ids.Set
@@ -45,6 +46,9 @@ func (s *session) withholdUnfed() {
 		matters := t.waitsForFeeders() || f.Load.SpillFill > 0 && t.firstUnreleased() < f.NextID
 		if matters && f.heard && !f.Ended && !l.skipped(i) && !l.silent(s.now, i) && s.now.Sub(f.markedAt) > l.stuckAfter() {
 			unfed.Add(ids.Range{First: f.NextID, End: never})
+		}
+		if len(f.elsewhere) > 0 && s.unasked[i] > 0 {
+			unfed.AddSet(f.elsewhere.Minus(t.released))
 		}
 	}
 	if unfed.Minus(d.Withheld).Overlaps(ids.Range{End: t.vote.NextID}) {

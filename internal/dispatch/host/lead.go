@@ -86,6 +86,7 @@ type follower struct {
 	lacked          ids.Set       // likewise
 	dropsAssumed    bool          // likewise
 	outages         wire.Outages  // likewise
+	elsewhere       ids.Set       // likewise
 	unreported      unreportedDrops
 	knownMasks      int           // how many changes of mask it is known to have
 	hadMasks        []hadMask     // for each of those
@@ -207,6 +208,7 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
 	f.outages, f.dropsAssumed, f.places, f.placesSaved = s.Outages, s.DropsAssumed, s.Places, s.PlacesSaved
+	f.elsewhere = s.Elsewhere
 	f.unfed, f.lacked, f.Ended = s.Unfed, s.Lacked, s.Ended && (!s.Unfed || !t.someStillWait)
 	return s.StopBlock
 }

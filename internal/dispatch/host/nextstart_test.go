@@ -2,6 +2,7 @@ package host
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -126,5 +127,34 @@ func TestAStartMasksADeadReadoutOnceTheStopHasReturned(t *testing.T) {
 	}
 	if !r.startsWithin(5*time.Second) || r.ids(1, all).Span().Len() < 4000 {
 		t.Errorf("the next fill does not start, or only %v are built", r.ids(1, all))
+	}
+}
+
+func TestABacklogWaitsForTheNextFillEvenIfAReadoutIsOutvotedAtTheStop(t *testing.T) {
+	for _, skew := range []uint64{7, 20e6, math.MaxUint64 - 6} {
+		r := awaitFeeders(t)
+		for _, m := range r.machines {
+			m.duty.Buffers = spilled{m}
+		}
+		wrong := r.machines[2]
+		wrong.skew, r.builder.held = skew, true
+		r.stall(false)
+		if !r.startsWithin(30 * time.Second) {
+			t.Fatalf("with a counter that is off by %d, the next fill does not start", int64(skew))
+		}
+		wrong.skew = 0
+		r.run(3 * time.Second)
+		if state, _ := wrong.duty.State(); !slices.Equal(state.Leftovers(), []ids.Fill{1}) {
+			t.Errorf("a readout that is off by %d has dropped its part of the backlog", int64(skew))
+		}
+		r.builder.held = false
+		r.elect()
+		r.run(time.Second)
+		stopped := r.ledger.Runs()[0].IDs
+		r.finish(2)
+		r.run(3 * time.Second)
+		if !slices.Equal(r.ids(1, all), ids.Of(stopped)) || r.ids(1, without(2)).Overlaps(ids.Range{End: stopped.End - 7}) || len(r.ledger.Orders().Late) > 0 {
+			t.Errorf("off by %d: of %v, %v are built, %v without the readout, and %+v is late", int64(skew), stopped, r.ids(1, all), r.ids(1, without(2)), r.ledger.Orders().Late)
+		}
 	}
 }

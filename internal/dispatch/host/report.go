@@ -102,7 +102,7 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 		report.Blocks, report.Spilled = report.Blocks[:at], &nodeapi.SpilledEnd{Released: t.firstUnreleased(), Last: report.Blocks[at:]}
 	}
 	for i := range t.readouts {
-		if f := &t.readouts[i]; report.Ended && f.Ended && f.Outvoted {
+		if f := &t.readouts[i]; (report.Ended || report.Spilled != nil) && f.Ended && f.Outvoted {
 			report.Outvoted = append(report.Outvoted, i)
 		}
 	}
@@ -144,10 +144,9 @@ func (l *lead) settled(t *tracker) bool {
 	return t.drained() && l.endIsSaved(t, func(f *follower) bool { return len(t.released.Minus(f.Released)) == 0 })
 }
 
-// onlySpilledLeft reports whether the ledger may end a fill that is not drained. Another fill would need the readouts'
-// memory, and a readout that is outvoted would drop its part of an ended fill.
+// onlySpilledLeft reports whether the ledger may end a fill that is not drained. Another fill would need the readouts' memory.
 func (l *lead) onlySpilledLeft(t *tracker) bool {
-	return t.vote.Ended && !t.drained() && l.endIsSaved(t, func(f *follower) bool { return f.Load.Age == 0 && !f.Outvoted })
+	return t.vote.Ended && !t.drained() && l.endIsSaved(t, func(f *follower) bool { return f.Load.Age == 0 })
 }
 
 // endIsSaved reports whether every readout that has a say and is waited for has saved a fill's end, or is excused, and is ready.

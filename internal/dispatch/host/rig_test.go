@@ -83,7 +83,8 @@ type machine struct {
 	spillFill  float64
 	memoryFill float64
 	void       ids.Range
-	babbles    bool // its memory is always full
+	elsewhere  ids.Set // as in a wire.FillStatus
+	babbles    bool    // its memory is always full
 	// early is how far its marks' beam time is ahead, and slowed is by how many times it is slower than the clock, less one.
 	early, slowed time.Duration
 }
@@ -424,6 +425,9 @@ func (r *rig) answer(m *machine, sent *wire.Call) wire.Status {
 	status := m.duty.Answer(r.now, &call)
 	if w := m.duty.Reopen(); w != nil && m.fills[w.Fill].NextID == w.NextID {
 		m.fills[w.Fill] = &wire.FillProgress{}
+	}
+	for i := range status.Fills {
+		status.Fills[i].Elsewhere = m.elsewhere
 	}
 	status, err = wire.DecodeStatus(body(status.Append(nil)))
 	r.must(err)

@@ -41,6 +41,8 @@ type Orders struct {
 	ReadoutAddrs []string `json:"readout_addrs,omitempty"`
 	// Moved is the readouts that run on spare machines.
 	Moved []site.Node `json:"moved,omitempty"`
+	// LeftBacklogs has the backlogs of open or late fills that are on machines which have lost their places.
+	LeftBacklogs []LeftBacklog `json:"left_backlogs,omitempty"`
 	// Stores take writes. A silent store stays listed, since writers notice
 	// silence sooner than control does, and may reach what control cannot.
 	Stores site.StoreList `json:"stores"`

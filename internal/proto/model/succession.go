@@ -59,7 +59,8 @@ type LateFill struct {
 	AtBoundary bool `json:"at_boundary,omitempty"`
 	// CutShort means that the feeders' marks ended before the stop.
 	CutShort bool `json:"cut_short,omitempty"`
-	// Outvoted is the readouts whose own ends were outvoted. Their IDs from End on belong to no collision.
+	// Outvoted is the readouts whose own ends were outvoted, or whose machines did not hold their places at the end. Their IDs
+	// from End on belong to no collision.
 	Outvoted []int `json:"outvoted,omitempty"`
 	// Every ID below Released has a result on two stores.
 	Released uint64 `json:"released"`

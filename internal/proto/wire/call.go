@@ -160,6 +160,8 @@ type FillStatus struct {
 	// DropsAssumed means that Dropped only bounds what an earlier process may have dropped, by a disk that may be an old one.
 	DropsAssumed bool
 	Outages      Outages
+	// Elsewhere is the IDs that the readout cannot send for now, because it waits for a former holder that may have them.
+	Elsewhere ids.Set
 }
 
 // Outages is the blocks in which all of one readout's feeders were away for a while.
@@ -278,7 +280,8 @@ func (s *Status) Append(dst []byte) []byte {
 			b = f.Released.Append(f.Holes.Append(appendNumbers(b, f.Boundaries...)))
 			b, _ = binary.Append(b, binary.LittleEndian, &f.Load) // fails only for a field without a fixed size
 		}
-		placed := slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Begun)+len(f.Held) > 0 || f.PlacesSaved })
+		elsewhere := slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Elsewhere) > 0 })
+		placed := elsewhere || slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Begun)+len(f.Held) > 0 || f.PlacesSaved })
 		if placed || slices.ContainsFunc(s.Fills, func(f FillStatus) bool { return len(f.Outages.Away)+len(f.Lacked) > 0 || f.DropsAssumed || f.Unfed }) {
 			for i := range s.Fills { // these come last, where a program of site version 1 has stopped reading
 				b = s.Fills[i].Outages.Uncounted.Append(s.Fills[i].Outages.Away.Append(b))
@@ -293,6 +296,9 @@ func (s *Status) Append(dst []byte) []byte {
 		for i := 0; placed && i < len(s.Fills); i++ {
 			f := &s.Fills[i]
 			b = appendNumbers(appendMissed(appendMissed(b, f.Begun), f.Held), bit(f.PlacesSaved))
+		}
+		for i := 0; elsewhere && i < len(s.Fills); i++ { // and here one of site version 3
+			b = s.Fills[i].Elsewhere.Append(b)
 		}
 		return b
 	})
@@ -321,6 +327,9 @@ func DecodeStatus(body []byte) (s Status, err error) {
 	}
 	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
 		s.Fills[i].Places, s.Fills[i].PlacesSaved = Places{f.missed(), f.missed()}, f.flag()
+	}
+	for i := 0; i < len(s.Fills) && (i > 0 || len(f.Rest) > 0) && !f.Bad; i++ {
+		s.Fills[i].Elsewhere = f.set()
 	}
 	return s, errors.Join(f.err(), err)
 }

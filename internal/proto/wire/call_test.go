@@ -47,6 +47,11 @@ func TestPlacesComeAfterAllThatAnOlderProgramReads(t *testing.T) {
 		t.Error("places alter the rest of a status")
 	}
 	roundTrip(t, status, status.Append(nil), KindStatus, DecodeStatus)
+	placed := body(status.Append(nil))
+	if f.Elsewhere = some; !bytes.Equal(body(status.Append(nil)), some.Append(placed)) {
+		t.Error("the IDs that are elsewhere are not at the end of a status")
+	}
+	roundTrip(t, status, status.Append(nil), KindStatus, DecodeStatus)
 }
 
 func FuzzCalls(f *testing.F) {

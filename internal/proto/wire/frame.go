@@ -69,6 +69,8 @@ const (
 	ForSummons Purpose = "summons"
 	ForMenus   Purpose = "menus"
 	ForStandby Purpose = "standby"
+	// ForBacklog brings grants from the holder of a readout's place to a former holder (model.LeftBacklog).
+	ForBacklog Purpose = "backlog"
 )
 
 // Hello opens a connection.

@@ -29,6 +29,8 @@ var (
 type Scratch struct {
 	// Reads, if set, limits the wait for the spill.
 	Reads *DiskReads
+	// Unmarked makes a Read wait for no mark. After a restart, the spill has events that no feeder has marked again.
+	Unmarked bool
 
 	index   []uint32
 	data    [][]byte
@@ -77,16 +79,36 @@ func (buf *Buffer) ReadSet(ctx context.Context, events ids.Set, scratch *Scratch
 		return err
 	}
 	if !scratch.whole {
-		index := scratch.index
-		for _, r := range events {
-			buf.tellLack(r.First, index[:r.Len()])
-			index = index[r.Len():]
-		}
+		buf.TellLacks(events, scratch.index)
 	}
 	if shrunk := ring.Guard(func() { err = send(scratch.index, scratch.data) }); shrunk != nil {
 		return shrunk
 	}
 	return err
+}
+
+// LostIn returns the IDs of r that have been marked in the first so many blocks, have never arrived, and are still wanted.
+func (buf *Buffer) LostIn(blocks uint64, r ids.Range) ids.Set {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	ix := buf.index
+	if len(ix.Boundaries) == 0 {
+		return nil
+	}
+	marked := ids.Range{First: ix.Boundaries[0], End: ix.Head.NextID}
+	if blocks < uint64(len(ix.Boundaries)) {
+		marked.End = ix.Boundaries[blocks]
+	}
+	return ix.Lacking(r.Clip(marked)).Minus(ix.Released).Minus(ix.GivenUp).Minus(ix.Overflow)
+}
+
+// TellLacks passes to OnLack the events that an index gives as missing. The index may end early.
+func (buf *Buffer) TellLacks(events ids.Set, index []uint32) {
+	for _, r := range events {
+		n := min(r.Len(), uint64(len(index)))
+		buf.tellLack(r.First, index[:n])
+		index = index[n:]
+	}
 }
 
 // tellLack passes the span of an index's missing events to OnLack.
@@ -127,7 +149,7 @@ func (buf *Buffer) awaitAndPin(ctx context.Context, events ids.Set, s *Scratch) 
 		if err := buf.refusal(events); err != nil {
 			return marked, err
 		}
-		if head := buf.index.Head; head.Ended || head.Started && marked.End <= head.NextID {
+		if head := buf.index.Head; s.Unmarked || head.Ended || head.Started && marked.End <= head.NextID {
 			break
 		}
 		changed := buf.nextChange()
@@ -141,7 +163,9 @@ func (buf *Buffer) awaitAndPin(ctx context.Context, events ids.Set, s *Scratch) 
 			return marked, err
 		}
 	}
-	marked.End = min(marked.End, buf.index.Head.NextID)
+	if !s.Unmarked {
+		marked.End = min(marked.End, buf.index.Head.NextID)
+	}
 	s.batches = s.batches[:0]
 	buf.lent.Add(1)
 	s.behind = buf.index.HoldsBefore(buf.nowNs() - int64(buf.config.Depth/behindInDepth))

@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/feed/merge"
+	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -25,6 +26,8 @@ const (
 	acceptAgainAfter = 50 * time.Millisecond
 	// refusalStands is how long a refusal is reported. It is longer than a feeder waits before it connects again.
 	refusalStands = 2 * time.Second
+	// vanishedAfter is the silence of a feeder's machine, which is probed each second, after which its connection counts as half open.
+	vanishedAfter = 3 * time.Second
 )
 
 // Config describes a readout to its feeders.
@@ -62,7 +65,6 @@ type Server struct {
 	feed     *merge.Feed
 	clock    clock
 	accepted atomic.Uint64
-	remote   atomic.Int64 // the feeders that are connected over TCP
 	shelved  atomic.Int64 // the bytes on their shelves
 	arriving atomic.Int64 // the packets that have room in the inbox, and are not in a lane yet
 	// inbox is the ring into which TCP feeders' packets are read.
@@ -74,6 +76,8 @@ type Server struct {
 	rings   []*sharedRing
 	// knocked is when a feeder of version 1 last said hello.
 	knocked time.Time
+	// remote has the connections of the feeders on TCP. A pipe in a test is nil.
+	remote []*link.Socket
 	// attached lists the feeders of version 2 that could take a fill.
 	attached []*session
 	// refusal is why a feeder's boards or ring were last refused.
@@ -130,7 +134,28 @@ func (s *Server) noteKnock() {
 
 // FedOverTCP reports whether a feeder has been pointed at this readout. It is connected, or is of version 1 and keeps trying.
 func (s *Server) FedOverTCP() bool {
-	return s.remote.Load() > 0 || s.KnockedSince(time.Now().Add(-refusalStands))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	heard := func(conn *link.Socket) bool { return conn == nil || conn.Unheard() < vanishedAfter }
+	return slices.ContainsFunc(s.remote, heard) || time.Since(s.knocked) < refusalStands
+}
+
+// noteRemote counts a feeder as connected over TCP, until gone is called.
+func (s *Server) noteRemote(conn net.Conn) (gone func()) {
+	var socket *link.Socket
+	if tcp, is := conn.(*net.TCPConn); is {
+		socket = link.NewSocket(tcp)
+		socket.ProbeOften()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.remote = append(s.remote, socket)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		at := slices.Index(s.remote, socket)
+		s.remote = slices.Delete(s.remote, at, at+1)
+	}
 }
 
 // HangUp ends the connections of the feeders that wait for a run over TCP, so that they try their addresses again.

@@ -75,8 +75,7 @@ func (s *Server) serve(serving context.Context, conn net.Conn, serial uint64) {
 	var helpers sync.WaitGroup
 	if err == nil {
 		if s.Metrics.Counter("feeder_connections").Add(1); f.ring == nil {
-			s.remote.Add(1)
-			defer s.remote.Add(-1)
+			defer s.noteRemote(conn)()
 		}
 		f.connect()
 		// A feeder need not wait for its welcome.

@@ -19,7 +19,7 @@ type absence struct {
 	calls int
 	until time.Time
 	// told means that this process has had orders from control, or another node's call as dispatcher, since it last lost its place.
-	// turnedAway is set by TurnedAway.
+	// turnedAway is set by TurnedAway, in this process or in one that was still refused when it ended.
 	told, turnedAway bool
 }
 
@@ -31,6 +31,15 @@ type absence struct {
 func (f *Follower) TurnedAway(now time.Time) {
 	called := f.reached(now) && f.following.Candidate != wire.CandidateOf(f.Self)
 	f.absence.turnedAway, f.absence.told = true, f.absence.told && called
+	f.keepOusted()
+}
+
+// keepOusted has a refusal saved, since the next process may start before control does.
+func (f *Follower) keepOusted() {
+	if f.state.Ousted != f.absence.ousted() {
+		f.state.Ousted = f.absence.ousted()
+		f.edits++
+	}
 }
 
 // Ousted reports whether another machine has the readout's place, as far as this process knows.
@@ -40,12 +49,12 @@ func (a *absence) ousted() bool { return a.turnedAway && !a.told }
 
 // absenceAtStart is that of a new process. One that holds no fill may have replaced a machine that vanished, and is called
 // only after the dispatcher's call to that machine has timed out. Its ring is as new as it is, so it can afford to wait longer.
-func absenceAtStart(now time.Time, buffer time.Duration, empty bool) absence {
+func absenceAtStart(now time.Time, buffer time.Duration, state *State) absence {
 	patience := patienceAfter(0, buffer)
-	if empty {
+	if len(state.Fills) == 0 {
 		patience = buffer / 2
 	}
-	return absence{awake: now, calls: 1, until: now.Add(patience)}
+	return absence{awake: now, calls: 1, until: now.Add(patience), turnedAway: state.Ousted}
 }
 
 // wake records that the process is running. After a pause, the first call may have been waiting in the socket all

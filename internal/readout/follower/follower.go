@@ -101,7 +101,7 @@ func New(now time.Time, c Config, state State) *Follower {
 	}
 	return &Follower{
 		Config: c, state: state, synced: state, calledAt: now, told: map[wire.FillID]*toldOfFill{},
-		absence: absenceAtStart(now, c.Buffer, len(state.Fills) == 0), unrecalled: unrecalled, clocks: map[wire.FillID]*beamClock{},
+		absence: absenceAtStart(now, c.Buffer, &state), unrecalled: unrecalled, clocks: map[wire.FillID]*beamClock{},
 	}
 }
 
@@ -109,6 +109,7 @@ func New(now time.Time, c Config, state State) *Follower {
 func (f *Follower) Obey(orders model.Orders) {
 	f.adopt(&orders)
 	f.absence.told = true
+	f.keepOusted()
 	f.refused = orders.Epoch().Lacks(f.state.Orders.Epoch())
 }
 
@@ -177,6 +178,7 @@ func (f *Follower) Answer(now time.Time, call *wire.Call) wire.Status {
 		f.informed = true
 		f.absence.calls = max(f.absence.calls-1, 0)
 		f.absence.told = f.absence.told || call.Candidate != wire.CandidateOf(f.Self)
+		f.keepOusted()
 	}
 	status := wire.Status{Epoch: f.state.Orders.Epoch(), Following: f.following, Quiet: now.Sub(f.calledAt), Left: f.left}
 	if status.Epoch.After(call.Epoch) {
@@ -229,6 +231,7 @@ func (f *Follower) statusOf(now time.Time, about *wire.FillCall, call *wire.Call
 	} else if f.reopened.fill != about.Number && !fill.Refed {
 		s.Released = f.state.withoutUnfed(about.Number, s.Released)
 	}
+	f.hideStrays(f.state.Orders.LateFill(about.Number), &s.FillProgress)
 	if fill.outdated() && f.state.Orders.Epoch().Over(about.Number) {
 		s.Ended, s.Released = false, nil
 	}

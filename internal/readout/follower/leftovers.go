@@ -62,9 +62,10 @@ func (f *Follower) owes(fill *Fill) bool {
 	if !open || !marked {
 		return !open
 	}
+	late := f.state.Orders.LateFill(fill.Number)
+	f.hideStrays(late, &own)
 	// A last mark that lies beyond every fragment may be wrong, so it is no reason by itself to keep the fill.
 	filled := min(own.Filled, own.NextID)
-	late := f.state.Orders.LateFill(fill.Number)
 	if late == nil {
 		return !own.Ended || !own.Released.Covers(ids.Range{First: first, End: filled})
 	}
@@ -73,11 +74,24 @@ func (f *Follower) owes(fill *Fill) bool {
 		settled, built = late.Settled(), built.Minus(late.Unfed)
 	}
 	resending := !own.Ended && fill.End != nil && *fill.End > settled && own.NextID <= settled // after a restart
-	if !late.Start.Equal(fill.Start) || !resending && (f.ranAhead(late) || f.maskedAstray(late) || filled <= settled) {
+	if !late.Start.Equal(fill.Start) || !resending && (f.maskedAstray(late) || filled <= settled) {
 		return false
 	}
 	f.Buffers.Free(fill.Number, built, nil)
-	return !own.Ended || !own.Released.Covers(ids.Range{First: first, End: own.NextID})
+	return !own.Ended || !own.Released.Covers(ids.Range{First: min(first, own.NextID), End: own.NextID})
+}
+
+// hideStrays takes the IDs that belong to no collision out of the readout's progress in a late fill, which may be nil.
+// The readout still owes the earlier ones, if the fill has ended with a backlog.
+func (f *Follower) hideStrays(late *model.LateFill, own *wire.FillProgress) {
+	if late == nil || !f.ranAhead(late) {
+		return
+	}
+	own.NextID, own.Filled, own.Holes = min(own.NextID, late.End), min(own.Filled, late.End), own.Holes.Within(ids.Range{End: late.End})
+	own.Boundaries = slices.Clone(own.Boundaries)
+	for i, first := range own.Boundaries {
+		own.Boundaries[i] = min(first, late.End)
+	}
 }
 
 // maskedAstray reports whether the readout is wholly masked, and did not pass the fill's end in step with the others. Its

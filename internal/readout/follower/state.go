@@ -21,6 +21,8 @@ type State struct {
 	Fills []Fill `json:"runs"`
 	// LastLetGo is the fill that the readout has let go last. An earlier program ignores it.
 	LastLetGo letGo `json:"last_let_go,omitzero"`
+	// Ousted means that another machine had the readout's place, when this one last heard. An earlier program ignores it.
+	Ousted bool `json:"ousted,omitempty"`
 }
 
 // letGo is a fill, and the end of the IDs that the readout took of it.
@@ -106,7 +108,7 @@ func (f *Follower) adopt(orders *model.Orders) {
 		}
 		fills = append(fills, fill)
 	}
-	f.state = State{Orders: *orders, Fills: fills, LastLetGo: f.state.LastLetGo}
+	f.state = State{Orders: *orders, Fills: fills, LastLetGo: f.state.LastLetGo, Ousted: f.state.Ousted}
 	f.edits++
 	for i, open := range orders.Open {
 		f.stopAt(open.Number, open.StopAt)

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -96,6 +95,16 @@ func TestAReadoutThatWasTurnedAwayOffersNoFillAfterAPowerCut(t *testing.T) {
 		now = now.Add(StepEvery)
 		f.Step(now)
 	}
-	_, offers := f.StopOf(now, 1)
-	openbug.Expect(t, offers, "control's refusal is not on disk, so a former holder that boots before control takes marks for an ended fill")
+	if _, offers := f.StopOf(now, 1); offers {
+		t.Error("a former holder that boots before control takes marks")
+	}
+	f.Obey(orders)
+	f = New(now, config, f.state)
+	for range 100 {
+		now = now.Add(StepEvery)
+		f.Step(now)
+	}
+	if _, offers := f.StopOf(now, 1); !offers {
+		t.Error("a readout that has got its place back does not go on with control down")
+	}
 }

@@ -13,3 +13,17 @@ func (s *Socket) ProbeAmong(links int) {
 		_ = s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: idle}) // the default only costs more
 	}
 }
+
+// ProbeOften has the kernel probe an idle link each second, so that Unheard tells of a peer whose machine has gone. The
+// link is given up no sooner than by default.
+func (s *Socket) ProbeOften() {
+	const mostProbes = 127 // that Linux allows
+
+	_ = s.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: mostProbes}) // fails only for a closed link
+}
+
+// Unheard is the time since the peer's kernel last sent data or an acknowledgement.
+func (s *Socket) Unheard() time.Duration {
+	info, _ := s.tcpInfo()
+	return time.Duration(min(info.Last_ack_recv, info.Last_data_recv)) * time.Millisecond
+}

@@ -120,6 +120,11 @@ func (od *Orders) Revise() {
 	for _, f := range od.fills.Open() {
 		orders.Open = append(orders.Open, model.OpenFill{Fill: f.Fill, Schedule: od.scheduleToOrder(f), StopAt: f.BoardsStopAt})
 	}
+	for _, m := range od.members.Readouts() {
+		if left := m.Place.Left; left.Fill != 0 && !orders.Finished(left.Fill) {
+			orders.LeftBacklogs = append(orders.LeftBacklogs, left)
+		}
+	}
 	for _, st := range od.members.Stores {
 		if st.Standing != model.Absent {
 			orders.AllStores = append(orders.AllStores, st.Node)

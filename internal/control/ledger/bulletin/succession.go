@@ -178,6 +178,11 @@ func (od *Orders) late() (late []model.LateFill, lost []ids.Fill) {
 			l.Blocks, l.End = f.Last.Block+1, f.Last.End
 		}
 		l.Released, l.AtBoundary, l.Outvoted = min(l.End, *cmp.Or(f.Released, &l.End)), f.EndsAtBoundary, f.Outvoted
+		for i, m := range od.members.Readouts() {
+			if m.Place.AfterFill >= number && !slices.Contains(l.Outvoted, i) {
+				l.Outvoted = append(slices.Clone(l.Outvoted), i)
+			}
+		}
 		l.CutShort, l.Unfed = f.CutShortNs > 0, f.Unfed.Within(ids.Range{End: l.Released})
 		if l.EndNs = f.EndNs; l.EndNs == 0 && f.Front.NextID == l.Released {
 			l.EndNs = f.Front.BeamNs

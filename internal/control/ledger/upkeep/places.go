@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger/tracker"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/siteversion"
@@ -28,7 +29,23 @@ func (pr *Presence) MoveReadout(who string, to site.Node, now time.Time) error {
 		pr.ConfirmPlace(to.Name(), now)
 		pr.history.Record(who, "readout confirmed", fmt.Sprintf("%s stays at %s", to.Name(), to.DataAddr()))
 	}
+	if left := pr.orders.Orders().LeftBacklogFor(to); left != nil && !left.GivenUp {
+		m.Place.Left.GivenUp = true
+		pr.members.Save(m)
+		pr.orders.Revise()
+		pr.history.Record(who, "readout backlog given up", fmt.Sprintf("%s no longer waits for what it left at %s", to.Name(), left.At.DataAddr()))
+	}
 	return nil
+}
+
+// LeaveBacklog records that a readout's holder, which is about to lose the place, has a backlog.
+func (pr *Presence) LeaveBacklog(left model.LeftBacklog, now time.Time) {
+	pr.Now = now
+	m := pr.members.ByName[left.At.Name()]
+	m.Place.Left = left
+	pr.members.Save(m)
+	pr.orders.Revise()
+	pr.history.Record("readout", "readout backlog left", fmt.Sprintf("%s may have events of fill %d only at %s", left.At.Name(), left.Fill, left.At.DataAddr()))
 }
 
 // LendPlace gives a readout's place to a spare that has stood by, until its last holder may take it back.
@@ -63,11 +80,14 @@ func (pr *Presence) givePlace(who string, m *tracker.NodeEntry, to site.Node) {
 	if !m.Place.Give(to, m.Node) {
 		return
 	}
+	if before.WasHeldBy(to) && before.BorrowedAt.IsZero() && pr.SiteVersion() >= siteversion.Fourth { // a borrower has seen no beam
+		m.Place.AfterFill = pr.orders.Orders().Epoch().Ended
+	}
 	pr.members.Save(m)
 	if !before.At(m.Node).SameAddress(to) {
 		pr.history.Record(who, "readout moved", fmt.Sprintf("%s to %s, generation %d", to.Name(), to.DataAddr(), m.Place.Generation))
 	}
-	if before.OnSpare || m.Place.OnSpare {
+	if before.OnSpare || m.Place.OnSpare || before.WasHeldBy(to) {
 		pr.orders.Revise()
 	}
 }

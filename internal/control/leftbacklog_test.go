@@ -1,0 +1,115 @@
+package control
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/util/telemetry"
+)
+
+// inFill calls test with a door to the ledger of a site that has a fill open, and with two machines for readout-0.
+func inFill(t *testing.T, test func(d *door, old, spare *nodeapi.Heartbeat)) {
+	c := newCluster(t)
+	c.startRun()
+	running := c.servers[2].leader.Load()
+	running.apply(func(lg *ledger.Ledger, now time.Time) {
+		s := *running.site
+		s.SpillBytes = 1 << 30
+		d := &door{&leader{site: &s, layout: running.layout, roster: newRoster(len(s.Nodes), now)}, lg, now}
+		old, spare := &nodeapi.Heartbeat{Node: s.Nodes[0]}, &nodeapi.Heartbeat{Node: s.Nodes[0], Spare: true, Fed: true}
+		spare.Node.Host = "spare"
+		test(d, old, spare)
+	})
+}
+
+// miss has a spare call until the holder has lost the place, while the dispatcher waits for that holder.
+func (d *door) miss(spare *nodeapi.Heartbeat) string {
+	dispatcher := &nodeapi.Heartbeat{Node: d.site.Nodes[1], Loads: []model.Load{{}}}
+	dispatcher.Metrics.Gauges = map[string]float64{"dispatching": 1, telemetry.Labelled("readout_awaited", "readout-0"): 1}
+	return d.knock(2*time.Second, dispatcher, spare)
+}
+
+func TestAHolderThatRebootsBesideASpareIsAskedForItsBacklog(t *testing.T) {
+	for backlog, asked := range map[time.Duration]bool{time.Hour: true, 100 * time.Millisecond: false} {
+		inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+			old.Backlog, old.Fed = backlog, true
+			d.knock(2*time.Second, old, spare)
+			at, left := d.miss(spare), d.lg.Orders().LeftBacklogFor(spare.Node)
+			if at != "spare" || (left != nil) != asked {
+				t.Errorf("with a backlog of %v, the readout is at %s, and has left %+v", backlog, at, left)
+			}
+			if left == nil {
+				return
+			}
+			if fill := d.lg.Orders().Fill; !left.At.SameAddress(old.Node) || left.Fill != fill.Number || time.Duration(left.Blocks)*fill.Block < d.now.Sub(fill.Start) {
+				t.Errorf("after %v of the fill, the orders have %+v", d.now.Sub(fill.Start), left)
+			}
+			if err := d.lg.MoveReadout("op", spare.Node, d.roster.Began); err != nil || !d.lg.Orders().LeftBacklogFor(spare.Node).GivenUp {
+				t.Errorf("an operator cannot end the wait: %v", err)
+			}
+		})
+	}
+}
+
+func TestANewLeaderThatHearsNoReadoutTakesTheHolderToHaveABacklog(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		spare.Refused = true
+		at := d.knock(time.Minute, spare)
+		if left := d.lg.Orders().LeftBacklogFor(spare.Node); at != "spare" || left == nil || !left.At.SameAddress(old.Node) {
+			t.Errorf("the readout is at %s, and has left %+v", at, left)
+		}
+	})
+}
+
+func TestAPlaceThatFollowsARestartedFeederLeavesAShortBacklogOnRecord(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		old.Backlog = time.Hour
+		d.knock(2*time.Second, old, spare)
+		d.miss(spare)
+		spare.Backlog, spare.Fed, old.Fed = d.site.ReadoutBuffer*2/5, false, true
+		at := d.knock(time.Second, spare, old)
+		if left := d.lg.Orders().LeftBacklogFor(old.Node); at == "spare" || left == nil || !left.At.SameAddress(spare.Node) {
+			t.Errorf("the readout is at %s, and the spare has left %+v", at, left)
+		}
+	})
+}
+
+func TestAFormerHolderAddsNothingToAFillThatEndedWithoutIt(t *testing.T) {
+	for _, cabled := range []bool{true, false} {
+		inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+			spare.Fed = cabled
+			d.knock(2*time.Second, old, spare)
+			d.miss(spare)
+			fill := d.lg.Orders().Fill.Number
+			if _, err := d.lg.ReportBlocks(nodeapi.BlockReport{Fill: fill, Ended: true}, d.now); err != nil {
+				t.Error(err)
+			}
+			spare.Fed, old.Fed, old.Leftovers = false, true, []ids.Fill{fill}
+			d.knock(time.Second, spare, old)
+			d.lg.Heard(old, d.now)
+			if late := d.lg.Orders().LateFill(fill); late == nil || slices.Contains(late.Outvoted, 0) != cabled {
+				t.Errorf("after a spare that had the beam (%v), the late fill is %+v", cabled, late)
+			}
+		})
+	}
+}
+
+func TestOpenBugAHolderThatRebootsBesideASpareLosesTheBacklogOfAnEndedFill(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		fill := d.lg.Orders().Fill.Number
+		if _, err := d.lg.ReportBlocks(nodeapi.BlockReport{Fill: fill, Ended: true}, d.now); err != nil {
+			t.Error(err)
+		}
+		old.Backlog, old.Fed, old.Leftovers = time.Hour, true, []ids.Fill{fill}
+		d.knock(2*time.Second, old, spare)
+		d.lg.Heard(old, d.now)
+		lost := d.knock(time.Minute, spare) == "spare" && d.lg.Orders().LeftBacklogFor(spare.Node) == nil
+		openbug.Expect(t, lost, "a new holder fetches only an open fill's backlog from the former one")
+	})
+}

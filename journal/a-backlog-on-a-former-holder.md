@@ -1,0 +1,54 @@
+# A backlog on a former holder
+
+## The problem
+
+A place could move while its holder had events that nobody else had, and nobody fetched them afterwards. [An earlier fix](bugs/a-place-left-its-backlog.md) made the place wait, for up to 10 s. That left two losses.
+
+With the farm down for 8 s and the holder then rebooting for 14 s, 5,784 of 14,647 events were incomplete. Of those, 3,966 were the backlog, and 1,818 were beam that the feeder's ring dropped during the wait. A feeder that restarted and dialled a former holder cost 1,480 events.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Never move a place from a silent holder with a backlog, unless a person says so | Rejected on paper. A dead machine would cost the beam until somebody acted, which is what a spare is there to prevent |
+| Wait as long as the backlog is, with no limit | Rejected on paper. It loses either the backlog or as much beam |
+| Leave a running holder only when its backlog is empty | Rejected on paper. It mends only the second loss, and holds up a feeder for as long as the farm is down |
+| Let builders fetch one readout's events from two machines | Rejected on paper. Every grant and every builder would pay for a rare case |
+| Copy the old spill to the new holder | Rejected on paper. It needs room there, and a way to put events behind a buffer's head that outlasts a restart |
+| **Let the new holder pass grants on to the old one** | Built |
+
+No rule about when to move can save both the backlog and the beam, since they are on different machines.
+
+## The rule
+
+A move that no person has asked for records the old holder in the place, if that may have the only copy of some events. The orders carry the record. The new holder passes on each grant for IDs that it has marked and never received, up to two blocks after the move. The old one answers from its buffer without waiting for marks, since a restart has moved its head back to before its spill.
+
+While the old machine does not answer, the new holder names those IDs in its status, and the dispatcher withholds them and nothing else. So no builder waits in vain, which is how [an earlier fix stalled](bugs/a-place-waited-for-a-backlog-that-waited-for-it.md). If the feeder sends everything again, no ID is lacking, and nothing waits.
+
+The new holder stores nothing of this. It finds the IDs from its own buffer, so its restart and a new leader of control change nothing.
+
+## On real processes
+
+Each case ran on three readouts with feeders on TCP, at 500 events a second.
+
+| Case | Not whole, before | After |
+|---|---|---|
+| The holder reboots for 14 s | 5,784 | 0 |
+| The same, while control and the spare restart, and the old machine freezes and restarts again | not run | 0 |
+| The same, with a spare that has no cables | not run | 0 |
+| The holder returns 30 s after a stop | not run | 0 |
+| A feeder restarts and dials the former holder | 1,480 | 0 from before that restart |
+| The holder never returns, and the next start, `node move` or `write_off_after` ends the wait | not run | The 2,900 or so that only it had. The start took 4 s |
+
+**A wrong pass.** The first runs of the fix passed without using it. The move was now so early that the feeder's ring still had every event. The alarm's absence gave that away, and the script now has larger events.
+
+## What it costs
+
+- If the holder is dead for good, the backlog's blocks stay open for up to `write_off_after`, where they closed as damaged at once. The backlog takes room in the other spills meanwhile. A stop returns only after 30 s.
+- A new leader that has not heard the holder goes by the other readouts' backlogs. It may wait for a machine that had spilled nothing.
+- A relayed grant holds up the same builder's later grants to that readout for one more round trip. If the old machine freezes, that is once a quarter of `readout_buffer`, or 2 s in the middle of a piece.
+- The ledger, the orders and a readout's status each have a new field, from site version 4 on.
+
+## What is left
+
+A spare has no buffer for a fill that has ended, so it does not fetch such a fill's backlog. A place remembers one former holder, so a second one with a backlog displaces the first. A silent holder whose last heartbeat showed no spill is not asked, even if it was only cut off and has spilled since.
