@@ -70,7 +70,6 @@ func (c *chores) run(ctx context.Context) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.closed = true
-		pace.PromiseWakeUps(false)
 		_ = c.alarm.Close() // it holds no data
 	})
 	for c.demand(); c.alarm.Wait() == nil; {
@@ -86,8 +85,7 @@ func (r *readout) doChores(elapsed time.Duration) (next time.Duration) {
 	r.intake.boards.Tick(elapsed)
 	_, heldUp := r.duty.strain.Read()
 	r.duty.heldUp.SetFlag(heldUp)
-	inFill := len(*r.intake.taking.Load()) > 0
-	if pace.PromiseWakeUps(inFill && r.intake.boards.MarkEvery >= follower.StepEvery); !inFill {
+	if len(*r.intake.taking.Load()) == 0 {
 		return r.duty.calls.Every
 	}
 	pace.OfferWakeUp(r.intake.boards.MarkEvery)

@@ -16,11 +16,6 @@ var unhurried = newRidingClock()
 // OfferWakeUp ends the waits on Unhurried that are due before the process next expects to wake, which is after the given time.
 func OfferWakeUp(next time.Duration) { unhurried.offer(next) }
 
-// PromiseWakeUps says whether the process is sure to call OfferWakeUp again at about the time that it gives. Long waits on
-// Unhurried then set no timer of their own. Go leaves the timer of a wait that has ended early in its queue, where it still wakes
-// two threads. To take the promise back ends those waits.
-func PromiseWakeUps(promised bool) { unhurried.promise(promised) }
-
 // wakeSlack is how much later than expected the process may wake, and still serve a wait that was due by then.
 const wakeSlack = 20 * time.Millisecond
 
@@ -28,36 +23,23 @@ const wakeSlack = 20 * time.Millisecond
 type ridingClock struct {
 	system
 
-	mu       sync.Mutex
-	ridden   bool // offer has been called
-	promised bool
-	waits    map[chan struct{}]rider
+	mu     sync.Mutex
+	ridden bool                        // offer has been called
+	waits  map[chan struct{}]time.Time // when each is due
 }
 
-// rider is a wait. One that has no timer relies on the promise.
-type rider struct {
-	due   time.Time
-	timed bool
-}
-
-func newRidingClock() *ridingClock { return &ridingClock{waits: map[chan struct{}]rider{}} }
+func newRidingClock() *ridingClock { return &ridingClock{waits: map[chan struct{}]time.Time{}} }
 
 func (c *ridingClock) Wait(ctx context.Context, d time.Duration, wake <-chan struct{}) bool {
-	const mostLate = 2 * wakeSlack
-	ride, leeway := make(chan struct{}), min(d/10, mostLate)
-	var timer <-chan time.Time
+	ride := make(chan struct{})
 	c.mu.Lock()
-	switch {
-	case !c.ridden:
-		timer = After(d)
-	case !c.promised || leeway < mostLate:
-		timer = After(d + leeway)
+	if c.waits[ride] = time.Now().Add(d); c.ridden {
+		d += min(d/10, 2*wakeSlack)
 	}
-	c.waits[ride] = rider{time.Now().Add(d), timer != nil}
 	c.mu.Unlock()
 	select {
 	case <-ctx.Done():
-	case <-timer:
+	case <-After(d):
 	case <-wake:
 	case <-ride:
 	}
@@ -72,22 +54,8 @@ func (c *ridingClock) offer(next time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.ridden = true
-	c.end(func(r rider) bool { return r.due.Before(before) })
-}
-
-func (c *ridingClock) promise(promised bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.promised && !promised {
-		c.end(func(r rider) bool { return !r.timed })
-	}
-	c.promised = promised
-}
-
-// end ends the waits that are over. The caller holds c.mu.
-func (c *ridingClock) end(over func(rider) bool) {
-	for ride, r := range c.waits {
-		if over(r) {
+	for ride, due := range c.waits {
+		if due.Before(before) {
 			close(ride)
 			delete(c.waits, ride)
 		}

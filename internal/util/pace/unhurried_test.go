@@ -35,18 +35,3 @@ func TestAnUnhurriedWaitEndsAtTheLastWakeUpBeforeItIsDue(t *testing.T) {
 		})
 	}
 }
-
-func TestALongWaitReliesOnPromisedWakeUpsUntilThePromiseIsTakenBack(t *testing.T) {
-	const ms = time.Millisecond
-	for wait, want := range map[time.Duration]time.Duration{50 * ms: 55 * ms, 450 * ms: time.Minute, time.Hour: time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
-			clock, began := newRidingClock(), time.Now()
-			clock.offer(100 * ms)
-			clock.promise(true)
-			defer time.AfterFunc(time.Minute, func() { clock.promise(false) }).Stop()
-			if !clock.Wait(t.Context(), wait, nil) || time.Since(began) != want {
-				t.Errorf("a wait of %v took %v, want %v", wait, time.Since(began), want)
-			}
-		})
-	}
-}
