@@ -12,6 +12,10 @@ func (e *Event) Prefetch(first, last int) {
 	}
 	from, to := e.Offsets[first], e.Offsets[last]
 	if uint64(to-from) > uint64(last-first)*mostBytes || to < from { // not neighbours in Data
+		if e.Offsets[first+1]-from > mostBytes && to-e.Offsets[last-1] > mostBytes { // probably each is from another readout
+			prefetch.Each(e.Memory(), e.Offsets[first:last+1])
+			return
+		}
 		middle := (first + last) / 2
 		e.Prefetch(first, middle)
 		e.Prefetch(middle+1, last)

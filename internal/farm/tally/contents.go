@@ -25,6 +25,8 @@ const (
 	// farthest is the most beam time between two events that a node compares. A change vouches only for the time between its
 	// two events, so one across a longer time could hide a standstill.
 	farthest = 250 * time.Millisecond
+	// boardsAhead is how many of a sample's fragments are asked of memory at a time, while those before them are summed.
+	boardsAhead = 4
 )
 
 // Contents finds the boards that send the same payload again and again, such as none or all
@@ -156,6 +158,10 @@ func (c *Contents) sample(metrics *telemetry.Set, sheet *parcel.Sheet, s Slice, 
 	}}
 	unchanged, unseen, hasLandmark, anyFar := map[int]int64{}, map[int]int64{}, from <= landmark && landmark < to, false
 	for number := range c.boards {
+		if number%boardsAhead == 0 {
+			drawn.Prefetch(number+boardsAhead, number+2*boardsAhead-1)
+			whole.Prefetch(number+boardsAhead, number+2*boardsAhead-1)
+		}
 		b, bytes := &c.boards[number], drawn.Payload(number)
 		fetched := drawn.Offsets[number] != event.Unfetched
 		if !fetched {

@@ -6,3 +6,6 @@ import "unsafe"
 
 //go:noescape
 func lines(from unsafe.Pointer, bytes uintptr)
+
+//go:noescape
+func each(data []byte, offsets []uint32)

@@ -9,3 +9,7 @@ func Slice[T any](s []T) {
 		lines(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
 	}
 }
+
+// Each starts to load five cache lines at each of the offsets in data, which is enough for 256 bytes wherever they begin.
+// It passes over the offsets that lie beyond data.
+func Each(data []byte, offsets []uint32) { each(data, offsets) }
