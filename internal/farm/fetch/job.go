@@ -246,10 +246,7 @@ func (j *Job) Place(r *Request, p *wire.Piece) (at int) {
 		return -1
 	}
 	j.askAgain(r.split(uint64(len(p.Index))))
-	largest := 0
-	for _, entry := range p.Index {
-		largest = max(largest, wire.RecordBytes(entry))
-	}
+	_, largest := wire.MeasureRecords(p.Index)
 	j.Bytes, j.Spread = j.Bytes+p.Bytes, j.Spread+p.Bytes-largest
 	j.Progress.Store(uint64(j.Bytes))
 	if j.From+p.Bytes > j.To {

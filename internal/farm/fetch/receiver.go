@@ -117,10 +117,7 @@ func (r *receiver) fill(asked *Request, at int) (flaws []Flaw, doubtful ids.Set,
 	}
 	v := j.verifier(asked, &r.piece, at)
 	for index := r.piece.Index; len(index) > 0; {
-		records, bytes := 0, 0
-		for ; records < len(index) && bytes < stagingBytes; records++ {
-			bytes += wire.RecordBytes(index[records])
-		}
+		records, bytes := nextStage(index)
 		*memory = slices.Grow((*memory)[:0], bytes)[:bytes]
 		if r.piece.PackedBytes > 0 {
 			unpack(&unpacker, *memory, index[:records])
@@ -132,6 +129,23 @@ func (r *receiver) fill(asked *Request, at int) (flaws []Flaw, doubtful ids.Set,
 	}
 	flaws, doubtful = v.finish()
 	return flaws, doubtful, nil
+}
+
+// nextStage returns how many of the next records are read together, and their bytes. They end with the one that
+// reaches stagingBytes.
+func nextStage(index []uint32) (records, bytes int) {
+	const run = 128
+	for ; records+run <= len(index); records += run {
+		more, _ := wire.MeasureRecords(index[records:][:run])
+		if bytes+more >= stagingBytes {
+			break
+		}
+		bytes += more
+	}
+	for ; records < len(index) && bytes < stagingBytes; records++ {
+		bytes += wire.RecordBytes(index[records])
+	}
+	return records, bytes
 }
 
 // unpack restores records, end to end. One that cannot be restored was damaged on the way. It is
@@ -158,10 +172,8 @@ func (r *receiver) place() (asked Request, at int, err error) {
 	}
 	asked = s.granted[0]
 	p, j := &r.piece, asked.job
-	total, events := 0, uint64(len(p.Index))
-	for _, entry := range p.Index {
-		total += wire.RecordBytes(entry)
-	}
+	events := uint64(len(p.Index))
+	total, _ := wire.MeasureRecords(p.Index)
 	if total != p.Bytes || p.PackedBytes > packed.MostBytes(len(p.Index), total) || p.Answer == wire.Sent && (events == 0 || events > asked.Events.Len()) {
 		return asked, 0, fmt.Errorf("%w: a piece that does not match its grant", wire.ErrMalformed)
 	}

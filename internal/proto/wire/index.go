@@ -1,5 +1,7 @@
 package wire
 
+import "valmont.example/kestrel/internal/util/words"
+
 // Index entries that stand in for a record's length. Length 0 means that the
 // readout was listening and nothing arrived.
 const (
@@ -16,4 +18,15 @@ func RecordBytes(entry uint32) int {
 		return 0
 	}
 	return int(entry)
+}
+
+// MeasureRecords adds up the lengths of the records that some index entries stand for, and finds the largest.
+func MeasureRecords(index []uint32) (bytes, largest int) {
+	if sum, most := words.SumAndMax(index); most < min(Lost, Overflow) {
+		return int(sum), int(most)
+	}
+	for _, entry := range index {
+		bytes, largest = bytes+RecordBytes(entry), max(largest, RecordBytes(entry))
+	}
+	return bytes, largest
 }
