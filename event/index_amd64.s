@@ -18,6 +18,21 @@
 // PREFETCHW_AX asks for the line at AX, in order to write it. Go's assembler has no name for the instruction.
 #define PREFETCHW_AX BYTE $0x0F; BYTE $0x0D; BYTE $0x08
 
+// COMPARE_CLOCK sets the walk's news unless the clock of record AX has the beam time BX already. It spoils BX, CX and DI.
+#define COMPARE_CLOCK \
+	MOVQ   walk_clocks(R15), DI      \
+	TESTQ  DI, DI                    \
+	JZ     compared                  \
+	IMUL3Q $Clock__size, AX, CX      \
+	MOVQ   Clock_first(DI)(CX*1), DI \
+	BTCQ   $63, BX                   \
+	XORQ   DI, BX                    \
+	CMPQ   DI, $1                    \
+	SBBQ   CX, CX                    \
+	ORQ    CX, BX                    \
+	ORQ    BX, walk_news(R15)        \
+	compared:
+
 // RECORD starts on the next record, if there is one and it lies within the bytes. Its last fragment gives the beam time.
 // It asks for the row of the eighth record after it, which another core has probably just written for another readout.
 #define RECORD \
@@ -35,6 +50,7 @@
 	JA    stop                      \
 	MOVQ  -16(R9), BX               \
 	MOVQ  BX, walk_beamNs(R15)      \
+	COMPARE_CLOCK                   \
 	IMULQ walk_stride(R15), AX      \
 	MOVQ  walk_offsets(R15), DI     \
 	LEAQ  (DI)(AX*4), DI            \
@@ -57,6 +73,8 @@
 	ORQ  R14, R9           \
 	JNZ  stop              \
 	INCQ walk_regular(R15) \
+	SUBQ R8, DX            \
+	MOVQ DX, walk_end(R15) \
 	INCQ R11               \
 	JMP  record
 
@@ -102,16 +120,12 @@
 	ADDQ AX, BX                                \
 	ADDQ (walk_copying+copying_Dst)(R15), AX
 
-// STREAM copies one cache line of what has been claimed, with SSE.
+// STREAM copies one cache line of what has been claimed. There is a copy to claim from only on processors with AVX2.
 #define STREAM(AT) \
-	MOVOU  (AT+0)(BX), X0  \
-	MOVOU  (AT+16)(BX), X1 \
-	MOVOU  (AT+32)(BX), X2 \
-	MOVOU  (AT+48)(BX), X3 \
-	MOVNTO X0, (AT+0)(AX)  \
-	MOVNTO X1, (AT+16)(AX) \
-	MOVNTO X2, (AT+32)(AX) \
-	MOVNTO X3, (AT+48)(AX)
+	VMOVDQU  (AT+0)(BX), Y0  \
+	VMOVDQU  (AT+32)(BX), Y1 \
+	VMOVNTDQ Y0, (AT+0)(AX)  \
+	VMOVNTDQ Y1, (AT+32)(AX)
 
 // WEIGH adds to the sum, Z0, the products of the 8 words in DATA and in WEIGHTS.
 #define WEIGH(DATA, WEIGHTS) \
@@ -246,4 +260,9 @@ word:
 	NEXT
 
 stop:
+	CMPQ (walk_copying+copying_Bytes)(R15), $0
+	JEQ  done
+	VZEROUPPER
+
+done:
 	RET

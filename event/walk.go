@@ -17,9 +17,15 @@ type walk struct {
 	offsets                    []uint32
 	stride, firstBoard, boards int
 
+	// clocks is nil, or has one for each record. The kernel only reads them, and leaves news at 0 if each of the regular
+	// records has the beam time that its clock has already.
+	clocks []Clock
+	news   uint64
+
 	copying copying // the kernel takes it further as it goes
 	beamNs  int64   //nolint:unused // The assembly keeps the beam time of its record here.
 	regular int     // the result: how many records it has passed
+	end     int     // the offset at which those end, if there are any
 }
 
 // copying is a type of this package's own, so that the assembly can name its fields.
@@ -52,6 +58,8 @@ type Arrival struct {
 	FirstID uint64
 	Offsets []uint32
 	Clocks  []Clock
+	// OwnOffsets, unless it is nil, gets the offsets in place of Offsets. Its rows have only the readout's boards.
+	OwnOffsets []uint32
 
 	records []byte
 	place   int
@@ -67,19 +75,35 @@ func (a *Arrival) Begin(data []byte, place int, records []byte) {
 // first is that of event id, and belongs at data[from:]. It may stop at any record that is not simply
 // whole and in order, which is then left to Clock.Index. It returns how many records it has done, and their bytes.
 func (a *Arrival) IndexRegular(from int, id uint64, lengths []uint32) (records, bytes int) {
-	first, stride := int(id-a.FirstID), len(a.Offsets)/len(a.Clocks)
+	first := int(id - a.FirstID)
 	w := walk{
-		records: a.records[from-a.place:], lengths: lengths, place: from, fill: a.Fill, id: id,
-		offsets: a.Offsets[first*stride+a.FirstBoard:], stride: stride, firstBoard: a.FirstBoard, boards: a.Boards, copying: a.copying,
+		records: a.records[from-a.place:], lengths: lengths, place: from, end: from, fill: a.Fill, id: id,
+		firstBoard: a.FirstBoard, boards: a.Boards, clocks: a.Clocks[first : first+len(lengths)], copying: a.copying,
 	}
+	w.offsets, w.stride = a.rowsFrom(id)
 	records = w.do()
 	a.copying = w.copying
 	// The clocks are set last, because an atomic store waits until all the copied bytes have reached memory.
-	for i, length := range lengths[:records] {
-		bytes += int(length)
-		a.Clocks[first+i].note(lastBeamTime(w.records[:bytes]))
+	for i := 0; i < records && w.news != 0; i++ {
+		bytes += int(lengths[i])
+		w.clocks[i].note(lastBeamTime(w.records[:bytes]))
 	}
-	return records, bytes
+	return records, w.end - from
+}
+
+// Row is the offsets of the readout's boards in one event.
+func (a *Arrival) Row(id uint64) []uint32 {
+	rows, _ := a.rowsFrom(id)
+	return rows[:a.Boards]
+}
+
+// rowsFrom returns the offsets from an event's first board of this readout on, and the distance between two rows.
+func (a *Arrival) rowsFrom(id uint64) (offsets []uint32, stride int) {
+	if a.OwnOffsets != nil {
+		return a.OwnOffsets[int(id-a.FirstID)*a.Boards:], a.Boards
+	}
+	stride = len(a.Offsets) / len(a.Clocks)
+	return a.Offsets[int(id-a.FirstID)*stride+a.FirstBoard:], stride
 }
 
 // Finish completes the copy. IndexRegular may still be called afterwards.

@@ -2,9 +2,12 @@ package event
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"valmont.example/kestrel/internal/util/uncached"
 )
 
 // flawedRecords is the records of some events, with a flaw of one of many kinds in the one numbered spoilt, if there is one.
@@ -96,5 +99,41 @@ func TestAnArrivalIsCopiedIndexedAndTimed(t *testing.T) {
 	}
 	if !bytes.Equal(found, records) {
 		t.Error("the offsets do not lead to the fragments")
+	}
+}
+
+func TestKernelsTellWhetherAnyClockLacksItsRecordsTime(t *testing.T) {
+	const events = 5
+	for name, kernel := range kernels() {
+		for odd := range events + 1 {
+			for _, c := range []struct{ beamNs, noted int64 }{{7, 8}, {7, math.MinInt64}, {math.MinInt64, math.MinInt64}} {
+				w := walk{fill: testRun, id: testID, offsets: make([]uint32, events), stride: 1, boards: 1, clocks: make([]Clock, events)}
+				for i := range events {
+					beamNs, noted := int64(i), int64(i)
+					if i == odd {
+						beamNs, noted = c.beamNs, c.noted // the least time leaves a clock blank
+					}
+					w.clocks[i].note(noted)
+					w.records, w.lengths = AppendFragment(w.records, 0, testRun, testID+uint64(i), beamNs, nil), append(w.lengths, MinFragmentBytes)
+				}
+				if kernel(&w); w.regular != events || w.end != len(w.records) || (w.news != 0) != (odd < events) {
+					t.Errorf("%s passed %d records to byte %d, with news %x, when record %d had the times %v", name, w.regular, w.end, w.news, odd, c)
+				}
+			}
+		}
+	}
+}
+
+func TestKernelsCopyAsTheyGo(t *testing.T) {
+	const events = 40
+	records, lengths := flawedRecords(rand.New(rand.NewPCG(5, 6)), events, 0, 1, -1)
+	for name, kernel := range kernels() {
+		data := make([]byte, len(records))
+		w := walk{records: records, lengths: lengths, fill: testRun, id: testID, offsets: make([]uint32, events), stride: 1, boards: 1}
+		w.copying = copying(uncached.Begin(data, records))
+		kernel(&w)
+		if (*uncached.Copying)(&w.copying).Finish(); w.regular != events || !bytes.Equal(data, records) {
+			t.Errorf("%s passed %d records, or did not make a true copy", name, w.regular)
+		}
 	}
 }

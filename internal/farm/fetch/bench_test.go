@@ -55,6 +55,7 @@ func BenchmarkFill(b *testing.B) {
 				from := turn % slots * slotBytes
 				j := &Job{Readouts: readouts, Fill: testRun, Range: ids.Range{End: events}, Data: arena.Bytes, From: from, To: from + slotBytes, Offsets: offsets}
 				j.AskAll()
+				columns := j.openColumns()
 				for _, asked := range j.Take() {
 					socket.Reset(records[asked.Readout])
 					r.piece = pieces[asked.Readout]
@@ -62,6 +63,8 @@ func BenchmarkFill(b *testing.B) {
 						b.Fatal(flaws, doubtful, err)
 					}
 				}
+				columns.copyTo(offsets)
+				columns.close()
 			}
 			b.ReportMetric(float64(processorTime()-began)/float64(b.N*len(offsets)), "cpu-ns/fragment")
 		})

@@ -118,6 +118,8 @@ func (f *Fetcher) Connected(absent []int) bool {
 
 // Fetch carries out the step that the job has begun. Jobs are served oldest first.
 func (f *Fetcher) Fetch(ctx context.Context, j *Job) error {
+	columns := j.openColumns()
+	defer columns.close()
 	f.change(func() {
 		f.arrange(j)
 		at := len(f.jobs)
@@ -141,7 +143,9 @@ func (f *Fetcher) Fetch(ctx context.Context, j *Job) error {
 		_, stood := f.standstill.Read()
 		j.span.end(stood)
 	})
-	j.filling.Wait()
+	if j.filling.Wait(); j.step.err == nil {
+		columns.copyTo(j.Offsets)
+	}
 	return j.step.err
 }
 

@@ -98,6 +98,7 @@ type Request struct {
 	job                *Job
 	firstBoard, boards int
 	wantHash           bool
+	column             []uint32 // unless nil, it gets the offsets in place of the job's table
 	// These are set when it is granted.
 	slow  bool // as Queue.Next said
 	bytes int  // as expected, and counted against the window

@@ -40,6 +40,7 @@ func (j *Job) verifier(r *Request, p *wire.Piece, at int) verifier {
 func (v *verifier) take(records []byte, index []uint32) {
 	j, r := v.job, v.request
 	arrival := event.Arrival{Fill: uint32(j.Fill), FirstBoard: r.firstBoard, Boards: r.boards, FirstID: j.Range.First, Offsets: j.Offsets, Clocks: j.Clocks}
+	arrival.OwnOffsets = r.column
 	arrival.Begin(j.Data, v.at, records)
 	defer arrival.Finish()
 	for len(index) > 0 {
@@ -51,7 +52,7 @@ func (v *verifier) take(records []byte, index []uint32) {
 		done, bytes := arrival.IndexRegular(v.at, id, index[:consecutive])
 		if v.at += bytes; done < consecutive {
 			arrival.Finish()
-			v.takeIrregular(id+uint64(done), index[done])
+			v.takeIrregular(id+uint64(done), index[done], arrival.Row(id+uint64(done)))
 			done++
 		}
 		index, v.skipped = index[done:], v.skipped+uint64(done)
@@ -59,11 +60,9 @@ func (v *verifier) take(records []byte, index []uint32) {
 }
 
 // takeIrregular verifies the next record in its place, whatever is wrong with it.
-func (v *verifier) takeIrregular(id uint64, entry uint32) {
+func (v *verifier) takeIrregular(id uint64, entry uint32, row []uint32) {
 	j, r, end := v.job, v.request, v.at+wire.RecordBytes(entry)
-	i, boards := int(id-j.Range.First), len(j.Offsets)/int(j.Range.Len())
-	row := j.Offsets[i*boards+r.firstBoard:][:r.boards]
-	if !j.Clocks[i].Index(j.Data, v.at, end, uint32(j.Fill), id, r.firstBoard, row) && !j.onlyMasked(row, r.firstBoard) {
+	if !j.Clocks[id-j.Range.First].Index(j.Data, v.at, end, uint32(j.Fill), id, r.firstBoard, row) && !j.onlyMasked(row, r.firstBoard) {
 		flaw := Flaw{ID: id, Readout: r.Readout, Entry: entry, Record: j.Data[v.at:end]}
 		if intact := (event.Event{Data: j.Data, Offsets: row}); intact.Size() == len(flaw.Record) {
 			v.flaws = append(v.flaws, flaw)
