@@ -243,19 +243,39 @@ fragment:
 	STREAM(192)
 
 copied:
-	MOVL $-1, AX
-	LEAQ -8(DX), BX
+	// The CRC takes all but the fragment's last word. It begins with those that do not make a round of four, without a
+	// branch. It may read three words, since no fragment has fewer.
+	MOVL    $-1, AX
+	SUBQ    $8, CX
+	MOVL    AX, BX
+	CRC32Q  (SI), BX
+	TESTL   $8, CX
+	CMOVLNE BX, AX
+	MOVL    CX, BX
+	ANDL    $8, BX
+	ADDQ    BX, SI
+	MOVL    AX, BX
+	CRC32Q  (SI), BX
+	CRC32Q  8(SI), BX
+	TESTL   $16, CX
+	CMOVLNE BX, AX
+	ANDQ    $-32, CX
+	NEGQ    CX
+	JZ      last
 
-word:
-	CRC32Q (SI), AX
-	ADDQ   $8, SI
-	CMPQ   SI, BX
-	JB     word
+round:
+	CRC32Q -8(DX)(CX*1), AX
+	CRC32Q 0(DX)(CX*1), AX
+	CRC32Q 8(DX)(CX*1), AX
+	CRC32Q 16(DX)(CX*1), AX
+	ADDQ   $32, CX
+	JNZ    round
 
+last:
 	// No branch waits for the CRC, so the next fragment's can start before it is done.
 	CRC32L R10, AX
 	NOTL   AX
-	XORL   4(SI), AX
+	XORL   -4(DX), AX
 	ORL    AX, R14
 	NEXT
 
