@@ -75,3 +75,11 @@ func TestPartsAreCutOnlyOnAPortThatIsBothShortAndSlow(t *testing.T) {
 		}
 	}
 }
+
+// Each further round trip wakes the readout's machine again, and waits for it if it is starved.
+func TestOnATunnelAHotBoardsPartComesInOneRoundTrip(t *testing.T) {
+	const hotPartBytes = 550_000
+	if w := (window{links: 480, segment: 59948}); w.linkBytes() < hotPartBytes || w.linkBytes() > w.pieceBytes() {
+		t.Errorf("a link may have %d bytes in flight, of a window of %d", w.linkBytes(), w.limit())
+	}
+}

@@ -26,6 +26,9 @@ const (
 	// A link's share of the window grows to ampleLinkBytes, which is two of the largest packets that a kernel passes to
 	// its network card. From there on more links share the window, up to mostSharers.
 	mostSharers, ampleLinkBytes = 16, 128 << 10
+	// firstSegments is what TCP sends in its first round trip on a link that has been idle. On tunnels that is more than
+	// ampleLinkBytes, and a smaller share would only add round trips (journal/a-readouts-packets.md).
+	firstSegments = 10
 
 	// queueTime is the queue that a growing window may build at the port.
 	queueTime = 500 * time.Microsecond
@@ -121,7 +124,7 @@ func (w *window) linkBytes() int {
 		return w.limit() / 2 // so that a piece goes in one burst
 	}
 	sharers := min(max(w.links/2, piecesInWindow), mostSharers)
-	return max(min(w.pieceBytes(), ampleLinkBytes), w.limit()/sharers)
+	return max(min(w.pieceBytes(), max(ampleLinkBytes, firstSegments*w.segmentBytes())), w.limit()/sharers)
 }
 
 // MostPieceBytes is the most that one grant asks for. A larger part of a slice comes in several pieces.
