@@ -22,11 +22,16 @@ class Machine:
         trace = json.loads(lzma.decompress((folder / "trace.json.xz").read_bytes()))
         self.samples: list[dict[str, Any]] = trace["samples"]
         self.moments: list[list[float]] = trace["moments"]  # the time, and the busy and the stolen ticks
+        self.cores: int = trace["cores"]
         self.logs: dict[str, str] = trace["logs"]
         self.roles = "+".join(sorted({node.partition("-")[0] for node in self.logs}))
 
     def slices(self) -> Iterable[dict[str, float]]:
-        for line in (line for log in self.logs.values() for line in log.splitlines() if " msg=slice " in line):
+        return self.lines("slice")
+
+    def lines(self, message: str) -> Iterable[dict[str, float]]:
+        """The whole numbers of each line of the logs that has this message."""
+        for line in (line for log in self.logs.values() for line in log.splitlines() if f" msg={message} " in line):
             numbers = {key: float(value) for key, value in re.findall(r" (\w+)=(\d+)\b", line)}
             yield numbers | {"time": datetime.fromisoformat(line.split()[0].removeprefix("time=")).timestamp(), "durable": "durable=true" in line}
 

@@ -75,7 +75,8 @@ def main() -> None:
                 samples.append({"time": now, "machine": ticks, "network": network_counts(), "processes": processes.sample()})
             time.sleep(MOMENT_S - time.time() % MOMENT_S)
     logs = {log.parent.name: log.read_text(errors="replace") for log in args.nodes.glob("*/node.log")}
-    (args.into / "trace.json.xz").write_bytes(lzma.compress(json.dumps({"samples": samples, "moments": moments, "logs": logs}).encode(), preset=2))
+    trace = {"cores": os.cpu_count(), "samples": samples, "moments": moments, "logs": logs}
+    (args.into / "trace.json.xz").write_bytes(lzma.compress(json.dumps(trace).encode(), preset=2))
     sys.exit(command.returncode)
 
 
