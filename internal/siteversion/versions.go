@@ -120,7 +120,7 @@ var Steps = []Step{
 
 			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind.",
 
-			"node/disks": "A place's note says where its proof lies, and has a twin and a stub. The previous program ignores them, so they are not gated.",
+			"node/disks": "A place's note says where its proof lies, and has a twin and a stub. It names its machine, and when its twin was made. The previous program ignores them, so they are not gated.",
 
 			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs.",
 

@@ -92,7 +92,7 @@ func keepServing(ctx context.Context, process *node.Process, entry site.Node) er
 			return closing
 		case !errors.Is(err, errStartAgain):
 			return errors.Join(err, closing)
-		case memory.number != disks.Unnumbered:
+		case memory.number != disks.Unnumbered && !l.refused: // under another name the folder would lack the notes that speak against it
 			env.RenameFolder(memory.number)
 		}
 	}
@@ -130,6 +130,8 @@ func (m *placeMemory) relabel(folder string, label disks.Label, number int, newI
 type life struct {
 	node.Env
 	placeMemory
+
+	refused bool // at the last look, the place had files that may not be served
 
 	store   atomic.Pointer[Store]  // nil until the disk is open
 	missing atomic.Pointer[string] // why there is no disk to serve, or nil

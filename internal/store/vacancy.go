@@ -38,6 +38,7 @@ func (l *life) awaitDisk(ctx context.Context) (heldDisk, error) {
 		l.noteMounts()
 		held, err := l.takeDisk()
 		answered()
+		l.refused = err != nil && !errors.Is(err, disks.ErrBlank)
 		switch {
 		case err != nil && l.abandoned.Load():
 		case err == nil && l.numberOf(held.label) == l.Node.Index:

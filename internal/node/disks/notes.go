@@ -43,6 +43,10 @@ type note struct {
 	Guarded bool `json:"guarded,omitempty"`
 	// Proof is where the next start must find this note's proof. See Proven. Earlier programs drop this key too.
 	Proof model.NotesFolder `json:"proof,omitzero"`
+	// TwinBorn is when the twin's file was made, in nanoseconds, if its file system says. Only a first note has it.
+	TwinBorn int64 `json:"twin_born,omitempty"`
+	// Machine identifies the machine that wrote the note, whatever its address, if it has an ID.
+	Machine string `json:"machine,omitempty"`
 }
 
 func readNote(path string) (n note, found bool) {
@@ -224,12 +228,13 @@ func (p Place) LeavesNoNote() bool {
 // Remember notes that the place has a disk, and whether it is known to be no old copy. An error concerns the first note,
 // since credentials may well be read-only.
 func (p Place) Remember(label Label, genuine bool) error {
-	own, proof := mountOf(p.Folder), p.proofFolder()
+	own, proof, machine := mountOf(p.Folder), p.proofFolder(), machineID()
+	p.revokeFormerProof(proof)
 	noteFor := func(path string) note {
 		last, _ := readNote(path)
 		return note{
 			Place: p.Folder, Address: p.address, Disk: label.ID, Mounted: own != mountOf(path), Device: own.device,
-			Under: cmp.Or(mountPointOf(p.realFolder()), last.Under), Guarded: genuine, Proof: proof,
+			Under: cmp.Or(mountPointOf(p.realFolder()), last.Under), Guarded: genuine, Proof: proof, Machine: machine,
 		}
 	}
 	if own != mountOf(p.secondNote) && own == mountOf(p.note) {
@@ -241,6 +246,7 @@ func (p Place) Remember(label Label, genuine bool) error {
 	if first.save(p.twin()) != nil {
 		_ = os.Remove(p.twin()) // it takes no room to revoke an old copy's proof
 	}
+	first.TwinBorn = birthOf(p.twin())
 	return errors.Join(first.save(p.note), writeIfChanged(p.stub(), nil))
 }
 

@@ -2,14 +2,19 @@ package disks
 
 // An old copy under the mount point of the real disk looks just as it did when it was last served. So a place proves
 // itself by something that a later start on the real disk would have changed. Each start writes a *twin* of the first
-// note into the folder of the second notes, and the next start must find it there unchanged.
+// note into the folder of the second notes, and the next start must find it there unchanged. A twin that has been
+// restored from a backup is another file, and does not count.
 
 import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"time"
+
+	"golang.org/x/sys/unix"
 
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/util/durable"
 )
 
 // These follow the name of a note.
@@ -36,6 +41,25 @@ func (p Place) proofFolder() model.NotesFolder {
 	return model.NotesFolder{Path: folder}
 }
 
+// revokeFormerProof removes the twin from the folder that had it at the last start, if another has it now. An old copy
+// would find it there, if $KESTREL_NOTES were set back.
+func (p Place) revokeFormerProof(now model.NotesFolder) {
+	if last, _ := readNote(p.note); last.Proof.Path != "" && last.Proof.Path != now.Path {
+		if os.Remove(filepath.Join(last.Proof.Path, filepath.Base(p.twin()))) == nil { // that folder may be gone, or hidden
+			_ = durable.SyncDir(last.Proof.Path)
+		}
+	}
+}
+
+// birthOf returns when a file was made, or 0 if that cannot be told.
+func birthOf(path string) int64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return time.Unix(stat.Btime.Sec, int64(stat.Btime.Nsec)).UnixNano()
+}
+
 // Proven reports whether a place that has passed Check is known to be no old copy. Whatever is missing counts against it.
 // Call it before Remember.
 func (p Place) Proven(found Label) bool {
@@ -50,7 +74,7 @@ func (p Place) Proven(found Label) bool {
 		return false
 	}
 	twin, _ := readNote(p.twin())
-	last.Vacant = false // the twin is never told
+	last.Vacant, twin.TwinBorn = false, birthOf(p.twin()) // the twin is told neither
 	return !p.KeepsSecondNote() || reflect.DeepEqual(twin, last)
 }
 
