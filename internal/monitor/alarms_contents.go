@@ -38,9 +38,11 @@ func (c *contents) hear(tallies map[string]telemetry.Tally, boards int) {
 	}
 }
 
-// hearQuiet notes the boards that farm nodes have seen change outside their samples.
-func (c contents) hearQuiet(report nodeapi.SampleReport) {
+// hearRecords takes what the tallies lack: the samples that a farm node had nothing near to compare with, and the boards
+// that it has seen change outside its samples.
+func (c contents) hearRecords(report nodeapi.SampleReport, digests *stuck.Digests) {
 	for _, r := range report.Records {
+		digests.Hear(r, c)
 		for board := range r.Quiet.All() {
 			if board < len(c) {
 				c[board].NoteQuiet()

@@ -50,6 +50,7 @@ type Monitor struct {
 
 	// looking is held for a whole look, so that looks are in order of time. It is taken before mu.
 	looking sync.Mutex
+	digests stuck.Digests
 	last    model.Status
 	rates   []model.LineRate
 	roster  *roster
@@ -161,7 +162,7 @@ func (m *Monitor) readInbox() (reports []account.Report) {
 		m.lines.Hear(h.Metrics.Tallies)
 		m.judging.Hear(h.Metrics.Tallies)
 		m.contents.hear(h.Metrics.Tallies, m.config.Site.Boards())
-		m.contents.hearQuiet(h.Samples)
+		m.contents.hearRecords(h.Samples, &m.digests)
 		for fill, loss := range h.Losses {
 			reports = append(reports, account.Report{Fill: fill, BlockLoss: loss})
 		}

@@ -1,34 +1,51 @@
 package monitor
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/event"
 	sampling "valmont.example/kestrel/internal/farm/tally"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/monitor/stuck"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
-// The nodes take turns to build ten events a second, and the second board stands still for the last six seconds.
+// The nodes take turns to build ten events a second, and each reports once a second. The second board stands still from 30 s to 36 s,
+// and the third has a hit in one event of 37.
 func TestTheAlarmNamesAStuckBoardOnAWideFarmWithThinBeam(t *testing.T) {
-	named := func(nodes int) bool {
+	for _, nodes := range []int{1, 2, 3, 64, 500} {
 		var heard contents
-		farm, metrics := make([]sampling.Contents, nodes), telemetry.NewSet()
-		for id := range uint64(360) {
-			at, s := time.Duration(id)*100*time.Millisecond, sampling.Slice{First: id, Boards: 2}
-			for board, value := range []uint64{id, min(id, 299)} {
-				s.Offsets = append(s.Offsets, uint32(len(s.Data)))
-				s.Data = event.AppendFragment(s.Data, uint16(board), 1, id, int64(at), []byte{byte(value)})
-			}
-			farm[int(id)%nodes].Sample(metrics, time.Unix(0, 0).Add(at), &parcel.Sheet{Fill: 1}, s)
-			heard.hear(metrics.Report().Tallies, s.Boards)
+		var digests stuck.Digests
+		farm, metrics := make([]sampling.Contents, nodes), make([]*telemetry.Set, nodes)
+		for node := range metrics {
+			metrics[node] = telemetry.NewSet()
 		}
-		return len(heard.stuck("")) == 1
+		for id := range 400 {
+			at, s := time.Duration(id)*100*time.Millisecond, sampling.Slice{First: uint64(id), Boards: 3}
+			values, now := []int{id, id, min(id%37, 1)}, time.Unix(0, 0).Add(at)
+			if 300 <= id && id < 360 {
+				values[1] = 0
+			}
+			for board, value := range values {
+				s.Offsets = append(s.Offsets, uint32(len(s.Data)))
+				s.Data = event.AppendFragment(s.Data, uint16(board), 1, uint64(id), int64(at), []byte{byte(value)})
+			}
+			farm[id%nodes].Sample(metrics[id%nodes], now, &parcel.Sheet{Fill: 1}, s)
+			for node := range farm {
+				if node*7%10 == id%10 {
+					var beat nodeapi.Heartbeat
+					farm[node].Amend(&beat, now)
+					heard.hear(metrics[node].Report().Tallies, s.Boards)
+					heard.hearRecords(beat.Samples, &digests)
+				}
+			}
+			named := heard.stuck("")
+			if id == 359 && !slices.Equal(named, []int{1}) || (id < 300 || id >= 375) && len(named) > 0 {
+				t.Fatalf("with %d farm nodes, the alarm names %v at %v", nodes, named, at)
+			}
+		}
 	}
-	if !named(2) {
-		t.Fatal("the board is not named on a farm of two nodes")
-	}
-	openbug.Expect(t, !named(64), "board_stuck misses a standstill that ends before each farm node has sampled it twice")
 }

@@ -176,17 +176,18 @@ func (c *Contents) sample(metrics *telemetry.Set, sheet *parcel.Sheet, s Slice, 
 		}
 		before := *b
 		b.payload, b.block, b.at = payloadOf(bytes), sheet.Block, c.latest
-		switch {
-		case before.sum == 0:
-			unseen[number] = 1
-		case b.payload == before.payload:
-			unchanged[number] = 1
+		if b.payload == before.payload {
 			b.rests++
-		default:
+		} else if before.sum != 0 {
 			b.rests = 0
 			b.noteChange(max(before.at, b.at))
 		}
 		far := before.sum == 0 || (b.at-before.at).Abs() > farthest
+		if far {
+			unseen[number] = 1
+		} else if b.payload == before.payload {
+			unchanged[number] = 1
+		}
 		if anyFar = anyFar || far; before.sum == 0 || far && !hasLandmark {
 			one.unseen = append(one.unseen, number)
 		} else {
