@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/util/disk"
+	"valmont.example/kestrel/internal/util/words"
 )
 
 // These are the limits of one Read, which bound its Scratch.
@@ -281,10 +282,7 @@ func (buf *Buffer) readSpilled(reads *DiskReads, b eventindex.Batch, want ids.Se
 func appendRecords(data [][]byte, index []uint32, parts []eventindex.Part, first int) [][]byte {
 	if len(parts) == 1 {
 		offsets := parts[0].Offsets[first:][:len(index)+1]
-		start := offsets[0]
-		for i, end := range offsets[1:][:len(index)] {
-			index[i], start = end-start, end
-		}
+		words.Lengths(index, offsets)
 		return appendPiece(data, parts[0].Data[offsets[0]:offsets[len(index)]])
 	}
 	for i := 0; i < len(index) && len(parts) > 0; i++ {
