@@ -136,14 +136,14 @@ func (s *Sender) answerFrom(ctx context.Context, h *buffer.Buffer, g *wire.Grant
 	}
 }
 
-// read sends the records that a grant asks for: straight from the buffer, or a copy of the parts.
+// read sends the records that a grant asks for: straight from the buffer, or a copy of some boards' fragments.
 func (s *Sender) read(ctx context.Context, h *buffer.Buffer, g *wire.Grant) error {
 	return h.ReadSet(ctx, h.Leading(g.Events, g.MaxBytes), &s.scratch, func(index []uint32, data [][]byte) error {
 		if s.turns != nil && s.scratch.Behind() {
 			s.turns.take(&s.turn, deadline{spilled: s.scratch.FromDisk(), fill: g.Fill, first: g.Events[0].First})
 			defer s.turns.end()
 		}
-		if len(g.Events) == 1 && g.Boards == 0 {
+		if g.Boards == 0 {
 			return s.sendRecords(g, index, data, !s.scratch.FromDisk())
 		}
 		p := partials.Get().(*partial)

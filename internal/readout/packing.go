@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/packed"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/util/prefetch"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	packingShare = 0.25
 	// packingBurst is the time that can be saved up for a train of busy events.
 	packingBurst = 50 * time.Millisecond
+	// prefetchBytes is how much of a run of records is asked for early. The processor looks ahead through the rest by itself.
+	prefetchBytes = 512
 )
 
 // packing shrinks pieces within a budget of time, which all of a readout's connections share. It is
@@ -48,6 +51,9 @@ func (p *packing) pack(index []uint32, data [][]byte, send func(small []byte) er
 	began, k := time.Now(), p.packers.Get().(*packer)
 	defer p.packers.Put(k)
 	k.Reset()
+	for _, d := range data { // scattered records should wait for memory together
+		prefetch.Slice(d[:min(len(d), prefetchBytes)])
+	}
 	for _, entry := range index {
 		var record []byte
 		k.joined = k.joined[:0]

@@ -7,10 +7,9 @@ import (
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/proto/wire"
-	"valmont.example/kestrel/internal/util/prefetch"
 )
 
-// partial gathers the answer to a grant for scattered events, or for some of the readout's boards.
+// partial gathers the answer to a grant for some of the readout's boards.
 type partial struct {
 	index []uint32
 	data  []byte
@@ -30,9 +29,6 @@ type joiner struct {
 // walk waits for memory at every step, and the waits of several overlap (journal/one-model.md).
 const lanes = 16
 
-// prefetchBytes is how much of a record is asked for early. The processor looks ahead through the rest by itself.
-const prefetchBytes = 512
-
 // add copies in what the grant wants of some records, which lie end to end in data. It may stop once it has the
 // most bytes that the grant allows.
 func (p *partial) add(g *wire.Grant, index []uint32, data [][]byte) {
@@ -44,13 +40,8 @@ func (p *partial) add(g *wire.Grant, index []uint32, data [][]byte) {
 		p.joined = p.joined[:0]
 		for i, entry := range group {
 			records[i], data = p.next(data, wire.RecordBytes(entry))
-			if g.Boards == 0 { // the records of scattered events are far apart, and their waits for memory should overlap too
-				prefetch.Slice(records[i][:min(len(records[i]), prefetchBytes)])
-			}
 		}
-		if g.Boards > 0 {
-			narrow(&records, g.FirstBoard, g.FirstBoard+g.Boards)
-		}
+		narrow(&records, g.FirstBoard, g.FirstBoard+g.Boards)
 		for i, entry := range group {
 			if wire.RecordBytes(entry) > 0 {
 				entry, p.data = uint32(len(records[i])), append(p.data, records[i]...)

@@ -25,13 +25,24 @@ type checkingSocket struct {
 }
 
 func (s checkingSocket) Offer(parts [][]byte) (int, error) {
-	if len(parts) == 2 && bytes.Equal(parts[1], s.want) {
+	rest, sound, written := s.want, true, len(parts[0])
+	for _, part := range parts[1:] {
+		var found bool
+		rest, found = bytes.CutPrefix(rest, part)
+		sound, written = sound && found, written+len(part)
+	}
+	if sound && len(rest) == 0 {
 		*s.sound++
 	}
-	return len(parts[0]) + len(parts[len(parts)-1]), nil
+	return written, nil
 }
 
-func TestSendersShareTheMemoryInWhichScatteredEventsAreGathered(t *testing.T) {
+func (s checkingSocket) Lend(parts [][]byte) int {
+	written, _ := s.Offer(parts)
+	return written
+}
+
+func TestNoSenderNeedsMemoryOfItsOwnForPartOfASlice(t *testing.T) {
 	const events, recordBytes, builders = 2048, 256, 64
 	must := func(err error) {
 		t.Helper()
@@ -53,16 +64,27 @@ func TestSendersShareTheMemoryInWhichScatteredEventsAreGathered(t *testing.T) {
 	must(h.Mark(0, 0, nil, nil))
 	must(h.Mark(1, events, []*eventindex.Batch{eventindex.NewBatch(ids.Range{End: events}, 0, 0, part)}, nil))
 
-	grant := wire.Grant{Fill: 1, Events: ids.Set{{First: 1, End: 100}, {First: 200, End: events}}}
-	socket := checkingSocket{Socket: fullSocket{}, want: slices.Concat(part.Data[recordBytes:100*recordBytes], part.Data[200*recordBytes:]), sound: new(int)}
-	var before, after runtime.MemStats
-	runtime.ReadMemStats(&before)
-	for range builders {
-		must((&Sender{Socket: socket}).read(t.Context(), h, &grant))
-	}
-	runtime.ReadMemStats(&after)
-	// Growing a buffer allocates five times its size, and under the race detector a pool drops one buffer in four.
-	if each := int(after.TotalAlloc-before.TotalAlloc) / builders; *socket.sound != builders || each > 3*len(socket.want) {
-		t.Errorf("%d of %d pieces are sound, and each of %d bytes took %d of new memory", *socket.sound, builders, len(socket.want), each)
+	for name, c := range map[string]struct {
+		grant wire.Grant
+		want  []byte
+		most  int // of new memory, for each piece
+	}{
+		"scattered events are not copied": {
+			wire.Grant{Fill: 1, Events: ids.Set{{First: 1, End: 100}, {First: 200, End: events}}},
+			slices.Concat(part.Data[recordBytes:100*recordBytes], part.Data[200*recordBytes:]), len(part.Data) / 8,
+		},
+		// Growing a buffer allocates five times its size, and under the race detector a pool drops one buffer in four.
+		"records are cut down in shared memory": {wire.Grant{Fill: 1, Events: ids.Set{{End: events}}, Boards: 1}, part.Data, 3 * len(part.Data)},
+	} {
+		socket := checkingSocket{Socket: fullSocket{}, want: c.want, sound: new(int)}
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		for range builders {
+			must((&Sender{Socket: socket}).read(t.Context(), h, &c.grant))
+		}
+		runtime.ReadMemStats(&after)
+		if each := int(after.TotalAlloc-before.TotalAlloc) / builders; *socket.sound != builders || each > c.most {
+			t.Errorf("%s: %d of %d pieces are sound, and each of %d bytes took %d of new memory", name, *socket.sound, builders, len(c.want), each)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/util/disk"
+	"valmont.example/kestrel/internal/util/prefetch"
 	"valmont.example/kestrel/internal/util/words"
 )
 
@@ -251,6 +252,8 @@ func (buf *Buffer) gather(events ids.Set, marked ids.Range, s *Scratch) error {
 				return err
 			}
 			room = room[spillReadBytes(b):]
+		} else if len(events) > 1 { // each range would wait for memory by itself
+			prefetch.Slice(parts[0].Offsets[held.First-b.First : held.End-b.First])
 		}
 		for rest, at := events, uint64(0); len(rest) > 0 && rest[0].First < held.End; rest, at = rest[1:], at+rest[0].Len() {
 			want := rest[0].Clip(held)

@@ -87,6 +87,13 @@ const maxVectors = 1024
 // Offer writes as much of parts as the socket takes at once, which may be
 // nothing, and never waits. Only one goroutine at a time may call it.
 func (s *Socket) Offer(parts [][]byte) (written int, err error) {
+	if worthGathering(parts) {
+		return s.offerGathered(parts)
+	}
+	return s.offerVectors(parts)
+}
+
+func (s *Socket) offerVectors(parts [][]byte) (written int, err error) {
 	s.out.begin(parts)
 	if err = s.raw.Control(s.out.offer); err == nil && s.out.errno != 0 && s.out.errno != unix.EAGAIN {
 		err = os.NewSyscallError("writev", s.out.errno)
