@@ -12,17 +12,21 @@
 	MOVQ SI, R8                \
 	SUBQ walk_place(R15), R8   \
 	MOVL walk_fill(R15), R10   \
-	MOVQ walk_id(R15), R11     \
 	XORL R14, R14
 
 // PREFETCHW_AX asks for the line at AX, in order to write it. Go's assembler has no name for the instruction.
 #define PREFETCHW_AX BYTE $0x0F; BYTE $0x0D; BYTE $0x08
 
-// COMPARE_CLOCK sets the walk's news unless the clock of record AX has the beam time BX already. It spoils BX, CX and DI.
-#define COMPARE_CLOCK \
+// EVENT turns AX from a record's number into its event's place, and sets the walk's news unless that event's clock has
+// the beam time BX already. It spoils BX, CX and DI.
+#define EVENT \
 	MOVQ   walk_clocks(R15), DI      \
 	TESTQ  DI, DI                    \
-	JZ     compared                  \
+	JZ     placed                    \
+	MOVQ   walk_places(R15), CX      \
+	MOVL   (CX)(AX*4), AX            \
+	CMPQ   AX, (walk_clocks+8)(R15)  \
+	JAE    stop                      \
 	IMUL3Q $Clock__size, AX, CX      \
 	MOVQ   Clock_first(DI)(CX*1), DI \
 	BTCQ   $63, BX                   \
@@ -31,10 +35,10 @@
 	SBBQ   CX, CX                    \
 	ORQ    CX, BX                    \
 	ORQ    BX, walk_news(R15)        \
-	compared:
+	placed:
 
 // RECORD starts on the next record, if there is one and it lies within the bytes. Its last fragment gives the beam time.
-// It asks for the row of the eighth record after it, which another core has probably just written for another readout.
+// It asks for the row of the eighth event after it, which another core has probably just written for another readout.
 #define RECORD \
 	MOVQ  walk_regular(R15), AX     \
 	CMPQ  AX, (walk_lengths+8)(R15) \
@@ -50,7 +54,9 @@
 	JA    stop                      \
 	MOVQ  -16(R9), BX               \
 	MOVQ  BX, walk_beamNs(R15)      \
-	COMPARE_CLOCK                   \
+	EVENT                           \
+	MOVQ  walk_id(R15), R11         \
+	ADDQ  AX, R11                   \
 	IMULQ walk_stride(R15), AX      \
 	MOVQ  walk_offsets(R15), DI     \
 	LEAQ  (DI)(AX*4), DI            \
@@ -75,7 +81,6 @@
 	INCQ walk_regular(R15) \
 	SUBQ R8, DX            \
 	MOVQ DX, walk_end(R15) \
-	INCQ R11               \
 	JMP  record
 
 // FRAME checks all of the fragment at SI but its CRC, and notes its offset. It

@@ -2,7 +2,7 @@ package event
 
 import "valmont.example/kestrel/internal/util/uncached"
 
-// walk is the work of a kernel, which goes through the records of consecutive events and stops at the
+// walk is the work of a kernel, which goes through the records of some events and stops at the
 // first that is not regular. A regular record is exactly one intact fragment of each board, in order and
 // with one beam time. The kernel sets its row of offsets as indexAnyOrder would, and may spoil the row at which it stops.
 type walk struct {
@@ -10,16 +10,17 @@ type walk struct {
 	lengths []uint32
 	place   int // the offset of the first record
 	fill    uint32
-	id      uint64 // of the first record
+	id      uint64 // of the first row
 
 	// The rows are stride entries apart in offsets. Each has the offsets of the boards from firstBoard on, and boards
 	// is their number.
 	offsets                    []uint32
 	stride, firstBoard, boards int
 
-	// clocks is nil, or has one for each record. The kernel only reads them, and leaves news at 0 if each of the regular
-	// records has the beam time that its clock has already.
+	// If clocks is nil, the records are those of consecutive rows. Otherwise it has one for each row, and places has the row
+	// of each record. The kernel only reads the clocks, and leaves news at 0 if they have the regular records' beam times already.
 	clocks []Clock
+	places []uint32
 	news   uint64
 
 	copying copying // the kernel takes it further as it goes
@@ -34,7 +35,11 @@ type copying uncached.Copying
 // do checks what the kernels take on trust, and returns the number of regular records.
 func (w *walk) do() int {
 	if len(w.lengths) > 0 && w.boards > 0 && w.stride >= 0 && w.firstBoard >= 0 && w.firstBoard+w.boards <= 1<<16 {
-		_ = w.offsets[(len(w.lengths)-1)*w.stride+w.boards-1]
+		rows := len(w.lengths)
+		if w.clocks != nil {
+			rows, _ = len(w.clocks), w.places[rows-1]
+		}
+		_ = w.offsets[(rows-1)*w.stride+w.boards-1]
 		w.runKernel()
 	}
 	return w.regular
@@ -71,39 +76,37 @@ func (a *Arrival) Begin(data []byte, place int, records []byte) {
 	a.records, a.place, a.copying = records, place, copying(uncached.Begin(data[place:], records))
 }
 
-// IndexRegular does what Clock.Index does, for the records of consecutive events that have the given lengths. The
-// first is that of event id, and belongs at data[from:]. It may stop at any record that is not simply
+// IndexRegular does what Clock.Index does, for records that have the given lengths. places has their events' IDs, less
+// FirstID, and the first belongs at data[from:]. It may stop at any record that is not simply
 // whole and in order, which is then left to Clock.Index. It returns how many records it has done, and their bytes.
-func (a *Arrival) IndexRegular(from int, id uint64, lengths []uint32) (records, bytes int) {
-	first := int(id - a.FirstID)
+func (a *Arrival) IndexRegular(from int, places, lengths []uint32) (records, bytes int) {
 	w := walk{
-		records: a.records[from-a.place:], lengths: lengths, place: from, end: from, fill: a.Fill, id: id,
-		firstBoard: a.FirstBoard, boards: a.Boards, clocks: a.Clocks[first : first+len(lengths)], copying: a.copying,
+		records: a.records[from-a.place:], lengths: lengths, place: from, end: from, fill: a.Fill, id: a.FirstID,
+		firstBoard: a.FirstBoard, boards: a.Boards, clocks: a.Clocks, places: places, copying: a.copying,
 	}
-	w.offsets, w.stride = a.rowsFrom(id)
+	w.offsets, w.stride = a.rows()
 	records = w.do()
 	a.copying = w.copying
 	// The clocks are set last, because an atomic store waits until all the copied bytes have reached memory.
 	for i := 0; i < records && w.news != 0; i++ {
 		bytes += int(lengths[i])
-		w.clocks[i].note(lastBeamTime(w.records[:bytes]))
+		a.Clocks[places[i]].note(lastBeamTime(w.records[:bytes]))
 	}
 	return records, w.end - from
 }
 
-// Row is the offsets of the readout's boards in one event.
-func (a *Arrival) Row(id uint64) []uint32 {
-	rows, _ := a.rowsFrom(id)
-	return rows[:a.Boards]
+// Row is the offsets of the readout's boards in the event that has the given place.
+func (a *Arrival) Row(place uint32) []uint32 {
+	rows, stride := a.rows()
+	return rows[int(place)*stride:][:a.Boards]
 }
 
-// rowsFrom returns the offsets from an event's first board of this readout on, and the distance between two rows.
-func (a *Arrival) rowsFrom(id uint64) (offsets []uint32, stride int) {
+// rows returns the offsets from the readout's first board on, and the distance between two events' rows.
+func (a *Arrival) rows() (offsets []uint32, stride int) {
 	if a.OwnOffsets != nil {
-		return a.OwnOffsets[int(id-a.FirstID)*a.Boards:], a.Boards
+		return a.OwnOffsets, a.Boards
 	}
-	stride = len(a.Offsets) / len(a.Clocks)
-	return a.Offsets[int(id-a.FirstID)*stride+a.FirstBoard:], stride
+	return a.Offsets[a.FirstBoard:], len(a.Offsets) / len(a.Clocks)
 }
 
 // Finish completes the copy. IndexRegular may still be called afterwards.

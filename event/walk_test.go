@@ -86,7 +86,7 @@ func TestAnArrivalIsCopiedIndexedAndTimed(t *testing.T) {
 	a.Clocks[skipped+5].note(1)
 	data := make([]byte, place+len(records))
 	a.Begin(data, place, records)
-	done, size := a.IndexRegular(place, testID, lengths)
+	done, size := a.IndexRegular(place, placesFrom(skipped, events), lengths)
 	if a.Finish(); done != events || size != len(records) || !bytes.Equal(data[place:], records) {
 		t.Fatalf("%d records with %d bytes are done, want a true copy of %d with %d", done, size, events, len(records))
 	}
@@ -107,7 +107,7 @@ func TestKernelsTellWhetherAnyClockLacksItsRecordsTime(t *testing.T) {
 	for name, kernel := range kernels() {
 		for odd := range events + 1 {
 			for _, c := range []struct{ beamNs, noted int64 }{{7, 8}, {7, math.MinInt64}, {math.MinInt64, math.MinInt64}} {
-				w := walk{fill: testRun, id: testID, offsets: make([]uint32, events), stride: 1, boards: 1, clocks: make([]Clock, events)}
+				w := walk{fill: testRun, id: testID, offsets: make([]uint32, events), stride: 1, boards: 1, clocks: make([]Clock, events), places: placesFrom(0, events)}
 				for i := range events {
 					beamNs, noted := int64(i), int64(i)
 					if i == odd {
@@ -134,6 +134,28 @@ func TestKernelsCopyAsTheyGo(t *testing.T) {
 		kernel(&w)
 		if (*uncached.Copying)(&w.copying).Finish(); w.regular != events || !bytes.Equal(data, records) {
 			t.Errorf("%s passed %d records, or did not make a true copy", name, w.regular)
+		}
+	}
+}
+
+func placesFrom(first, count uint32) (places []uint32) {
+	for i := range count {
+		places = append(places, first+i)
+	}
+	return places
+}
+
+func TestKernelsTakeScatteredEventsAndStopAtOneThatHasNoRow(t *testing.T) {
+	const rows, untouched = 6, 12345
+	for name, kernel := range kernels() {
+		w := walk{fill: testRun, id: testID, stride: 1, boards: 1, clocks: make([]Clock, rows), places: []uint32{1, 2, 5, rows}}
+		for _, place := range w.places {
+			w.records, w.lengths = AppendFragment(w.records, 0, testRun, testID+uint64(place), 1, nil), append(w.lengths, MinFragmentBytes)
+		}
+		w.offsets = slices.Repeat([]uint32{untouched}, rows+1)
+		want := []uint32{untouched, 0, MinFragmentBytes, untouched, untouched, 2 * MinFragmentBytes, untouched}
+		if kernel(&w); w.regular != 3 || !slices.Equal(w.offsets, want) {
+			t.Errorf("%s passed %d records with %v, want 3 with %v", name, w.regular, w.offsets, want)
 		}
 	}
 }

@@ -12,12 +12,17 @@ import (
 	"valmont.example/kestrel/internal/util/prefetch"
 )
 
-// groupBoards is how many neighbouring columns are copied together.
-const groupBoards = 8
+const (
+	// groupBoards is how many neighbouring columns are copied together.
+	groupBoards = 8
+	// A step gets columns if it asks for at least one event in sparsest. The rows of fewer stay in the cache.
+	sparsest = 8
+)
 
 // columns holds offsets during one step.
 type columns struct {
-	events int
+	events int      // in the slice
+	places []uint32 // of those that the step asks for
 	memory []uint32 // has room for the column of each board
 	groups []int    // the first board of each group that has columns
 }
@@ -25,12 +30,17 @@ type columns struct {
 var idleColumns = sync.Pool{New: func() any { return new(columns) }}
 
 // openColumns gives columns to the requests of the step that has begun. It does so for each group of boards that are all
-// asked for singly, and for all the slice's events.
+// asked for singly, and for the same events.
 func (j *Job) openColumns() *columns {
-	c := idleColumns.Get().(*columns)
-	c.events, c.groups = int(j.Range.Len()), c.groups[:0]
-	narrow := func(r *Request) bool { return r.boards == 1 && r.Events.Len() == j.Range.Len() }
-	requests, narrowIn := j.waiting.others, make([]uint8, len(j.Offsets)/c.events/groupBoards+1)
+	c, requests := idleColumns.Get().(*columns), j.waiting.others
+	if c.events, c.places, c.groups = int(j.Range.Len()), nil, c.groups[:0]; len(requests) == 0 || len(requests[0].places)*sparsest < c.events {
+		return c
+	}
+	c.places = requests[0].places
+	narrow := func(r *Request) bool {
+		return r.boards == 1 && (&r.places[0] == &c.places[0] || slices.Equal(r.places, c.places))
+	}
+	narrowIn := make([]uint8, len(j.Offsets)/c.events/groupBoards+1)
 	for i := range requests {
 		if narrow(&requests[i]) {
 			narrowIn[requests[i].firstBoard/groupBoards]++
@@ -44,37 +54,33 @@ func (j *Job) openColumns() *columns {
 	}
 	for i := range requests {
 		if r := &requests[i]; narrowIn[r.firstBoard/groupBoards] == groupBoards {
-			r.column = c.part(r.firstBoard, 0, c.events)
+			r.column = c.of(r.firstBoard)
 		}
 	}
 	return c
 }
 
-// part is so many of a board's offsets, from those of the first event on.
-func (c *columns) part(board, first, events int) []uint32 {
-	return c.memory[board*c.events+first:][:events]
-}
+// of is a board's column.
+func (c *columns) of(board int) []uint32 { return c.memory[board*c.events:][:c.events] }
 
 // copyTo puts the offsets in the table. It takes a band of rows at a time, which stays in the cache.
 func (c *columns) copyTo(table []uint32) {
-	const bandEvents = 128
-	width := len(table) / c.events
-	for first := 0; first < c.events; first += bandEvents {
-		n := min(bandEvents, c.events-first)
+	const bandRows = 128
+	for band := range slices.Chunk(c.places, bandRows) {
 		for i, board := range c.groups {
 			for next := 0; next < groupBoards && i+1 < len(c.groups); next++ {
-				prefetch.Slice(c.part(c.groups[i+1]+next, first, n))
+				prefetch.Slice(c.of(c.groups[i+1] + next)[band[0] : band[len(band)-1]+1])
 			}
-			c.copyGroup(table[first*width+board:], width, board, first, n)
+			c.copyGroup(table[board:], len(table)/c.events, board, band)
 		}
 	}
 }
 
-func (c *columns) copyGroup(rows []uint32, width, board, first, n int) {
-	c0, c1, c2, c3 := c.part(board, first, n), c.part(board+1, first, n), c.part(board+2, first, n), c.part(board+3, first, n)
-	c4, c5, c6, c7 := c.part(board+4, first, n), c.part(board+5, first, n), c.part(board+6, first, n), c.part(board+7, first, n)
-	for i := range n {
-		row := (*[groupBoards]uint32)(rows[i*width:])
+func (c *columns) copyGroup(rows []uint32, width, board int, places []uint32) {
+	c0, c1, c2, c3 := c.of(board), c.of(board+1), c.of(board+2), c.of(board+3)
+	c4, c5, c6, c7 := c.of(board+4), c.of(board+5), c.of(board+6), c.of(board+7)
+	for _, i := range places {
+		row := (*[groupBoards]uint32)(rows[int(i)*width:])
 		row[0], row[1], row[2], row[3] = c0[i], c1[i], c2[i], c3[i]
 		row[4], row[5], row[6], row[7] = c4[i], c5[i], c6[i], c7[i]
 	}

@@ -10,7 +10,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 )
 
-// Two groups of boards have columns, and the last two boards have none. The events end inside a band.
+// Two groups of boards have columns, and the last two boards have none. A third of the events are not asked for.
 func TestTheOffsetsOfSingleBoardsReachTheTable(t *testing.T) {
 	const readouts, boards, first, events, spoiltBoard, spoiltID, damagedID = 9, 9 * boardsEach, 50, 300, 9, 200, 333
 	var damaged atomic.Bool
@@ -24,14 +24,24 @@ func TestTheOffsetsOfSingleBoardsReachTheTable(t *testing.T) {
 	})
 	j := r.job(first, first+events)
 	j.AskFor("")
-	j.AskBoards(slices.Repeat([]parcel.Set{parcel.SetBelow(boards)}, events))
+	all := parcel.SetBelow(boards)
+	j.AskBoards(slices.Repeat([]parcel.Set{all, all, ""}, events/3))
 	if err := r.Fetch(t.Context(), j); err != nil || !damaged.Load() || len(j.Flaws) != 1 {
 		t.Fatalf("the fetch ended with %v and %d flaws; a record was damaged on the way: %v", err, len(j.Flaws), damaged.Load())
 	}
 	for i := range events {
 		e := event.Event{ID: uint64(first + i), Data: j.Data, Offsets: j.Offsets[i*boards:][:boards]}
 		for board, at := range e.Offsets {
-			if spoilt := board == spoiltBoard && e.ID == spoiltID; spoilt && at != event.Absent || !spoilt && !bytes.Equal(e.Fragment(board), r.fragment(board, e.ID)) {
+			var right bool
+			switch {
+			case i%3 == 2:
+				right = at == event.Unfetched
+			case board == spoiltBoard && e.ID == spoiltID:
+				right = at == event.Absent
+			default:
+				right = bytes.Equal(e.Fragment(board), r.fragment(board, e.ID))
+			}
+			if !right {
 				t.Fatalf("board %d of event %d has the wrong offset, %d", board, e.ID, at)
 			}
 		}

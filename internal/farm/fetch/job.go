@@ -98,6 +98,7 @@ type Request struct {
 	job                *Job
 	firstBoard, boards int
 	wantHash           bool
+	places             []uint32 // of Events in the slice, shared with other requests
 	column             []uint32 // unless nil, it gets the offsets in place of the job's table
 	// These are set when it is granted.
 	slow  bool // as Queue.Next said
@@ -132,6 +133,7 @@ func (j *Job) askFirst(boardsOf func(site.Node) (first, count int)) {
 	j.begin()
 	j.Clocks, j.waits = make([]event.Clock, j.Range.Len()), make(waits, len(j.Readouts))
 	all, blank := ids.Set{j.Range}, slices.Repeat([]uint32{event.Unfetched}, len(j.Offsets)/int(j.Range.Len()))
+	places := j.placesOf(all)
 	for r := range apart(j.Readouts) {
 		if slices.Contains(j.Absent, r.Index) {
 			for i := range r.Boards {
@@ -140,7 +142,7 @@ func (j *Job) askFirst(boardsOf func(site.Node) (first, count int)) {
 			continue
 		}
 		first, count := boardsOf(r)
-		if j.ask(r.Index, all, first, count); count < r.Boards {
+		if j.ask(r.Index, all, places, first, count); count < r.Boards {
 			j.partly = append(j.partly, r.Index)
 		}
 	}
@@ -169,8 +171,9 @@ func apart(readouts []site.Node) iter.Seq[site.Node] {
 func (j *Job) AskRest(events ids.Set) {
 	j.begin()
 	j.Flaws = slices.DeleteFunc(j.Flaws, func(f Flaw) bool { return events.Has(f.ID) && slices.Contains(j.partly, f.Readout) })
+	places := j.placesOf(events)
 	for _, readout := range j.partly {
-		j.ask(readout, events, j.Readouts[readout].FirstBoard, j.Readouts[readout].Boards)
+		j.ask(readout, events, places, j.Readouts[readout].FirstBoard, j.Readouts[readout].Boards)
 	}
 	j.finishIfWhole()
 }
@@ -179,11 +182,23 @@ func (j *Job) begin() {
 	j.step, j.waiting, j.brought, j.average = &step{done: make(chan struct{})}, Queue[Request]{others: make([]Request, 0, len(j.Readouts))}, 0, 0
 }
 
-func (j *Job) ask(readout int, events ids.Set, firstBoard, boards int) {
+func (j *Job) ask(readout int, events ids.Set, places []uint32, firstBoard, boards int) {
 	if boards > 0 && len(events) > 0 {
-		j.waiting.others = append(j.waiting.others, Request{Readout: readout, Events: events, job: j, firstBoard: firstBoard, boards: boards})
-		j.step.left += events.Len()
+		j.waiting.others = append(j.waiting.others, Request{Readout: readout, Events: events, job: j, firstBoard: firstBoard, boards: boards, places: places})
+		j.step.left += uint64(len(places))
 	}
+}
+
+// placesOf lists the places of some events in the slice. With that list, a piece of scattered events is verified in one
+// run of the kernel, where each of their ranges would need its own.
+func (j *Job) placesOf(events ids.Set) []uint32 {
+	places := make([]uint32, 0, events.Len())
+	for _, r := range events {
+		for id := r.First; id < r.End; id++ {
+			places = append(places, uint32(id-j.Range.First))
+		}
+	}
+	return places
 }
 
 // Take removes and returns the requests that wait to be granted.
@@ -205,16 +220,20 @@ func (r *Request) Grant() wire.Grant {
 // split leaves r its first events, and returns a request for the others.
 func (r *Request) split(events uint64) (rest Request) {
 	rest = *r
+	if events >= uint64(len(r.places)) {
+		rest.Events = nil
+		return rest
+	}
+	r.places, rest.places = r.places[:events], r.places[events:]
 	for i, part := range r.Events {
 		if events < part.Len() {
 			cut := part.First + events
 			r.Events, rest.Events = r.Events.Within(ids.Range{End: cut}), r.Events[i:].Clone()
 			rest.Events[0].First = cut
-			return rest
+			break
 		}
 		events -= part.Len()
 	}
-	rest.Events = nil
 	return rest
 }
 
@@ -265,8 +284,8 @@ func (j *Job) Land(r Request, flaws []Flaw, doubtful ids.Set) {
 		return
 	}
 	j.Flaws = append(j.Flaws, flaws...)
-	j.step.left -= r.Events.Len() - doubtful.Len()
-	r.Events, r.wantHash = doubtful, true
+	j.step.left -= uint64(len(r.places)) - doubtful.Len()
+	r.Events, r.places, r.wantHash = doubtful, j.placesOf(doubtful), true
 	j.askAgain(r)
 	j.finishIfWhole()
 }

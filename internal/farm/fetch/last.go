@@ -27,7 +27,7 @@ func (j *Job) AskBoards(wanted []parcel.Set) (fragments int) {
 		}
 		for group, events := range groups {
 			boards := min(size, r.Boards-group*size)
-			j.ask(readout, events, r.FirstBoard+group*size, boards)
+			j.ask(readout, events, j.placesOf(events), r.FirstBoard+group*size, boards)
 			fragments += boards * int(events.Len())
 		}
 	}

@@ -24,16 +24,14 @@ type verifier struct {
 	piece   *wire.Piece
 	from    int // the piece's place
 
-	// The next record: its place, and its event's among the request's ranges.
-	at      int
-	inRange int
-	skipped uint64
+	at     int      // the next record's place in the job's memory
+	places []uint32 // of the events from that record's on
 
 	flaws, unproven []Flaw // the second have bytes that may have been damaged on the way
 }
 
 func (j *Job) verifier(r *Request, p *wire.Piece, at int) verifier {
-	return verifier{job: j, request: r, piece: p, from: at, at: at}
+	return verifier{job: j, request: r, piece: p, from: at, at: at, places: r.places}
 }
 
 // take verifies the next records, and copies them to their place.
@@ -44,18 +42,13 @@ func (v *verifier) take(records []byte, index []uint32) {
 	arrival.Begin(j.Data, v.at, records)
 	defer arrival.Finish()
 	for len(index) > 0 {
-		if v.skipped == r.Events[v.inRange].Len() {
-			v.inRange, v.skipped = v.inRange+1, 0
-		}
-		id := r.Events[v.inRange].First + v.skipped
-		consecutive := min(len(index), int(r.Events[v.inRange].End-id))
-		done, bytes := arrival.IndexRegular(v.at, id, index[:consecutive])
-		if v.at += bytes; done < consecutive {
+		done, bytes := arrival.IndexRegular(v.at, v.places, index)
+		if v.at += bytes; done < len(index) {
 			arrival.Finish()
-			v.takeIrregular(id+uint64(done), index[done], arrival.Row(id+uint64(done)))
+			v.takeIrregular(j.Range.First+uint64(v.places[done]), index[done], arrival.Row(v.places[done]))
 			done++
 		}
-		index, v.skipped = index[done:], v.skipped+uint64(done)
+		index, v.places = index[done:], v.places[done:]
 	}
 }
 
