@@ -180,5 +180,5 @@ func (d *Dispatcher) Tick(now time.Duration, orders []Order) []Order {
 		return block, span
 	})
 	d.planner.Tick(now, elapsed, d.builders.survey(), len(d.attempts))
-	return orders
+	return d.recallOutdated(orders)
 }

@@ -8,24 +8,6 @@ import (
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
-// lostOnlyAtFirst runs a site that a prescale level can carry, and reports whether it had dead time before it settled.
-func lostOnlyAtFirst(t *testing.T, r *rig) bool {
-	t.Helper()
-	if r.run(12 * s); r.measure(5*s).deadTime > 0 {
-		t.Fatalf("no level carries this beam: %v", r)
-	}
-	return r.lost() > 0
-}
-
-// Slow writes put more whole slices in flight.
-func TestOpenBugAStarvedReadoutCausesDeadTimeBeforeTheLevelActs(t *testing.T) {
-	r := newRig(large(1).with(medium))
-	r.writeDelay = 150 * ms
-	r.run(3 * s)
-	r.ports[0].speed = 0.15
-	openbug.Expect(t, lostOnlyAtFirst(t, r), "T9: a starved readout loses beam that a prescale level would have carried")
-}
-
 // Stage two has only the time that stage one leaves, and needs 30% of the farm for the protected stream. Most of stage
 // one is for the low-priority line, so early prescales would free far more than that.
 func TestOpenBugLowPriorityEventsFillTheBufferUntilProtectedOnesWait(t *testing.T) {

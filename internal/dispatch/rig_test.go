@@ -191,16 +191,6 @@ func (r *rig) lost() float64 { return r.deadTime + float64(r.GivenUp().Len())/r.
 // waiting is the beam that is neither built nor lost.
 func (r *rig) waiting() float64 { return r.head/r.nominal - r.built - r.lost() }
 
-// inFlight is the events of the attempts on which IDs depend.
-func (r *rig) inFlight() (events float64) {
-	for _, a := range r.attempts {
-		if !a.takenBack {
-			events += float64(a.slice.Len())
-		}
-	}
-	return events
-}
-
 func (r *rig) setPorts(speed float64) {
 	for i := range r.ports {
 		r.ports[i].speed = speed
@@ -251,7 +241,10 @@ func (r *rig) run(d time.Duration) {
 			if o.Setting.Early { // the slow readouts then matter only to the choice of a witness, which the rig leaves out
 				o.Setting.FetchedLast = ""
 			}
-			r.nodes[slices.IndexFunc(r.nodes, func(n *node) bool { return n.record == o.To })].obey(o)
+			n := r.nodes[slices.IndexFunc(r.nodes, func(n *node) bool { return n.record == o.To })]
+			if n.obey(o); o.Cancel {
+				n.takeBackGrants()
+			}
 		}
 	}
 }
@@ -332,12 +325,15 @@ func (r *rig) keep() {
 	}
 }
 
+// takes is how long the port needs for so many seconds of the nominal beam.
+func (p *port) takes(beam float64) time.Duration { return time.Duration(beam / p.speed * float64(s)) }
+
 // serve queues work at a port, and returns when it is done. A long queue loses packets, which are sent again after a timeout.
 func (r *rig) serve(p *port, events float64) time.Duration {
 	if p.stallEvery > 0 && max(p.freeAt, r.now)%p.stallEvery < p.stalled {
 		p.freeAt = max(p.freeAt, r.now)/p.stallEvery*p.stallEvery + p.stalled
 	}
-	takes := time.Duration(events / p.speed / r.nominal * float64(s))
+	takes := p.takes(events / r.nominal)
 	p.freeAt, p.owed = max(p.freeAt, r.now)+takes, p.owed+takes.Seconds()
 	if r.message > 0 && p.stallEvery == 0 && p.freeAt-r.now > 150*ms && r.random.IntN(50) == 0 {
 		p.freeAt, p.owed = p.freeAt+takes, p.owed+takes.Seconds()
@@ -374,7 +370,7 @@ func (n *node) fetch(j *job) {
 			r.sent += cost / r.nominal
 		}
 		at := r.serve(&r.ports[i], cost)
-		n.expect(i, at, events*bytes)
+		n.expect(latePiece{j, i, r.now, at, events * bytes, r.ports[i].takes(cost / r.nominal)})
 		if j.Setting.Early || last { // the second step waits for a late answer again
 			at += r.ports[i].delay + r.ports[i].stallEvery
 		}

@@ -19,6 +19,14 @@ func (r *rig) pauseFarm(d time.Duration) {
 	r.farm = speed
 }
 
+// bytesInFlight is what the builders' attempts really have to fetch.
+func (r *rig) bytesInFlight() (bytes float64) {
+	for _, j := range r.jobs() {
+		bytes += float64(j.Result.Bytes)
+	}
+	return bytes
+}
+
 func TestANewDispatcherDoesNotFloodSlowStoresWithUnjudgedEvents(t *testing.T) {
 	forSeeds(t, "at a quarter of the beam", dearParking, func(t *testing.T, r *rig) {
 		r.stores = 0.25
@@ -37,10 +45,10 @@ func TestASiteThatComesBackSlowerIsMeasuredBeforeItsQueueHasDrained(t *testing.T
 		r.pauseFarm(300 * ms)
 		r.takeOver()
 		r.run(100 * ms)
-		first := r.inFlight()
+		first := r.bytesInFlight()
 		r.run(1100 * ms)
-		if !r.Ladder().Early || r.inFlight() > 0.8*first {
-			t.Errorf("%.0f events are in flight, against %.0f at first", r.inFlight(), first)
+		if !r.Ladder().Early || r.bytesInFlight() > 0.8*first {
+			t.Errorf("%.0f bytes are in flight, against %.0f at first", r.bytesInFlight(), first)
 		}
 	})
 }

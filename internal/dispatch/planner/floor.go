@@ -29,6 +29,8 @@ const mostRises = 4
 type gauges struct {
 	// The fullest memory has room for so many, and so many of those in it are unfinished. room is infinite if all are nearly empty.
 	room, inMemory float64
+	// reach is those from the oldest unfinished one to the head.
+	reach float64
 	// unfinished includes those in the spills.
 	unfinished float64
 	// spillEnds means that a spill which has been taking events is nearly full.
@@ -50,6 +52,7 @@ type floor struct {
 	rises int
 	eased time.Duration
 
+	read gauges // at the last tick
 	// least is the least share of the memory that has been taken since work last stood still.
 	least float64
 	// earlier follows the unfinished events with a lag of Timing.Park.
@@ -61,6 +64,7 @@ type floor struct {
 
 // follow moves the floor on by one tick, under a menu with so many levels.
 func (f *floor) follow(t timing.Timing, now, elapsed time.Duration, g gauges, levels int) {
+	f.read = g
 	taken, moving := g.inMemory/g.room, now-g.moved <= t.Buffer/8
 	if f.pressed = f.fillsUp(t, elapsed, g, moving); f.goesOnLosing(t, now, elapsed, g) {
 		f.pressed = true
@@ -71,7 +75,7 @@ func (f *floor) follow(t timing.Timing, now, elapsed time.Duration, g gauges, le
 			f.rises = min(f.rises+1, mostRises)
 		}
 		f.height, f.eased = levels, 0
-	case f.rises == 1 && f.height > 0 && taken < floorRisesAbove-regrowth/2 && moving:
+	case f.rises == 1 && f.height > 0 && g.reach < (floorRisesAbove-regrowth/2)*g.room && moving:
 		f.height = 0 // the shortage may be over, so the estimates get one more chance
 	case taken < floorFallsBelow && g.rate > 0 && moving:
 		f.eased += elapsed
@@ -102,6 +106,11 @@ func (f *floor) fillsUp(t timing.Timing, elapsed time.Duration, g gauges, moving
 	return taken > max(mark, f.least+regrowth)
 }
 
+// fallsBehind reports whether the backlog is growing by over a quarter of the beam, although work moves.
+func (f *floor) fallsBehind(t timing.Timing) bool {
+	return f.read.unfinished-f.earlier > f.read.rate*t.Park.Seconds()/4
+}
+
 // goesOnLosing reports whether dead time is still being named well after work has begun to move.
 func (f *floor) goesOnLosing(t timing.Timing, now, elapsed time.Duration, g gauges) bool {
 	if losing := now < g.lost+t.Buffer/2; !losing || !f.hasResumed {
@@ -116,7 +125,10 @@ func (pl *Planner) gauges() gauges {
 	g := gauges{room: m.fullest.room, rate: pl.rate, moved: pl.flow.moved, lost: m.losingUntil - pl.timing.Buffer/2}
 	if !pl.run.Ended() {
 		held := ids.Range{First: min(max(m.fullest.oldest, m.unspilledFrom), all.End), End: all.End}
-		g.inMemory, g.unfinished = float64(pl.run.Unfinished(held).Len()), float64(pl.run.Unfinished(all).Len())
+		if unfinished := pl.run.Unfinished(held); len(unfinished) > 0 {
+			g.inMemory, g.reach = float64(unfinished.Len()), float64(all.End-unfinished[0].First)
+		}
+		g.unfinished = float64(pl.run.Unfinished(all).Len())
 		g.spillEnds = pl.spillLoad() >= 1 && !pl.spills.held
 	}
 	return g

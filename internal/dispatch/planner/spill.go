@@ -61,7 +61,7 @@ func (pl *Planner) weighSpill(now time.Duration, b backlog, whole float64) {
 	} else if whole < min(s.before, pl.rate)*(1-2*tolerance) {
 		s.lagged = true
 	}
-	s.competes = (l.short || l.overloaded) && (s.competes || !passing && pl.spillCompetes(excess))
+	s.competes = (l.short || l.overloaded || pl.floor.fallsBehind(t)) && (s.competes || !passing && pl.spillCompetes(excess))
 	trusted := !s.lagged && (s.works || b.unfinished <= mostBacklog*b.room) || !l.overloaded && (passing || now-l.shortSince < t.Park)
 	room := (spillFull - s.fill) * float64(pl.config.SpillBytes) / max(pl.sizer.eventBytes, 1)
 	s.absorbs = trusted && !s.competes && (!l.overloaded || l.spent) && room > excess*(t.Buffer/2).Seconds()+pl.rate*pl.flow.typical.Seconds()

@@ -36,6 +36,9 @@ type source struct {
 	saved      float64        // the share of the records' bytes that packing can be expected to save
 	told       wire.ReleaseID // the last release sent on conn
 	lag        linkLag
+	// renew dials a link to replace conn. It is nil while that is under way. successor is that link, until conn has ended.
+	renew     func()
+	successor *link.Socket
 }
 
 func (s *source) grant(r Request, maxBytes int, pack bool) {
@@ -151,48 +154,75 @@ func (f *Fetcher) connect(ctx context.Context, s *source) bool {
 		opened = f.firstLinks.await(ctx.Done())
 		defer opened()
 	}
-	f.dialing <- struct{}{}
 	address := f.Address(s.Index)
-	conn, err := f.env.Dial(ctx, address, wire.Hello{Purpose: wire.ForGrants})
-	<-f.dialing
+	conn, err := f.dial(ctx, address)
 	if err != nil {
 		return false
 	}
-	conn.ProbeAmong(f.builders)
-	_ = conn.SetLinger(0) // a link then ends with one packet in place of four, and a rack has hundreds of thousands
-	r := receiver{Fetcher: f, source: s, in: wire.NewReader(countedReader{conn, &s.lag.received}), socket: conn, throttle: throttle{socket: conn}}
-	segmentBytes := conn.Path().SegmentBytes
-	var stalled bool
-	f.change(func() { f.window.linked(segmentBytes); stalled, r.linkBytes = s.stalled, f.window.linkBytes() })
-	r.throttle.adjust(r.linkBytes, conn.Path())
+	r, stalled := f.receiverFor(s, conn)
 	if !s.exercised {
 		// It is tried only once. A readout that is too busy to answer a whole farm in time would otherwise be asked by all of it again.
 		if s.exercised = true; r.exercise(ctx) != nil {
 			return false
 		}
-	} else if stalled && r.retry(segmentBytes) != nil { // it may pass small packets and no others
+	} else if stalled && r.retry(conn.Path().SegmentBytes) != nil { // it may pass small packets and no others
 		return false
 	}
 	opened()
+	for r.serve(ctx, address) {
+		r, _ = f.receiverFor(s, r.socket)
+	}
+	return true
+}
+
+func (f *Fetcher) dial(ctx context.Context, address site.Node) (*link.Socket, error) {
+	f.dialing <- struct{}{}
+	conn, err := f.env.Dial(ctx, address, wire.Hello{Purpose: wire.ForGrants})
+	<-f.dialing
+	if err != nil {
+		return nil, err
+	}
+	conn.ProbeAmong(f.builders)
+	_ = conn.SetLinger(0) // a link then ends with one packet in place of four, and a rack has hundreds of thousands
+	return conn, nil
+}
+
+// receiverFor prepares a new link, and reports whether the last one had stalled.
+func (f *Fetcher) receiverFor(s *source, conn *link.Socket) (_ *receiver, stalled bool) {
+	r := &receiver{Fetcher: f, source: s, in: wire.NewReader(countedReader{conn, &s.lag.received}), socket: conn, throttle: throttle{socket: conn}}
+	segmentBytes := conn.Path().SegmentBytes
+	f.change(func() { f.window.linked(segmentBytes); stalled, r.linkBytes = s.stalled, f.window.linkBytes() })
+	r.throttle.adjust(r.linkBytes, conn.Path())
+	return r, stalled
+}
+
+// serve takes a link's answers until it ends. If it was ended for a successor, that is the receiver's socket from then on.
+func (r *receiver) serve(ctx context.Context, address site.Node) (renewed bool) {
+	s, conn := r.source, r.socket
 	inFlight := r.throttle.adjust(r.linkBytes, conn.Path())
-	f.change(func() {
-		s.inFlight = inFlight
+	r.change(func() {
+		s.inFlight, s.renew = inFlight, r.renewer(ctx, s, conn, address)
 		if s.conn, s.told, s.stalled = conn, (wire.ReleaseID{}), false; s.address != address {
 			_ = conn.Close()
 		}
 	})
+	var err error
 	for err == nil {
 		err = r.receive()
 	}
 	if errors.Is(err, wire.ErrMalformed) {
-		f.env.Log.Warn("dropped a connection", "to", s.Name(), "error", err)
+		r.env.Log.Warn("dropped a connection", "to", s.Name(), "error", err)
 	}
-	f.change(func() {
-		for _, r := range s.granted {
-			f.free(&r)
-			r.job.Finish(ErrSourceLost)
+	r.change(func() {
+		for i, asked := range s.granted {
+			if r.free(&asked); s.successor != nil && i > 0 { // only the first can have been answered in part
+				asked.job.askAgain(asked)
+			} else {
+				asked.job.Finish(ErrSourceLost)
+			}
 		}
-		s.conn, s.granted, s.unsent = nil, nil, nil
+		r.socket = s.successor
+		s.conn, s.successor, s.renew, s.granted, s.unsent, s.told = s.successor, nil, nil, nil, nil, wire.ReleaseID{}
 	})
-	return true
+	return r.socket != nil
 }

@@ -67,7 +67,7 @@ func (j *Job) Slowest() (readout int, waited time.Duration) {
 }
 
 // chargeUnanswered adds the grants that were still waiting when a job was cut short. The readout
-// that holds jobs up until they are given up would otherwise be the one for which no wait is seen.
+// that holds jobs up until they are given up would otherwise be the one for which no wait is seen. A link that those grants clog is renewed.
 func (f *Fetcher) chargeUnanswered(j *Job) {
 	now := f.ran()
 	for _, s := range f.sources {
@@ -75,6 +75,10 @@ func (f *Fetcher) chargeUnanswered(j *Job) {
 			if r := &s.granted[i]; r.job == j {
 				j.waits.add(s.Index, r.waited(now))
 			}
+		}
+		if s.renew != nil && s.clogged(now) {
+			go s.renew()
+			s.renew = nil
 		}
 	}
 }

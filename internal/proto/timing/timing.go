@@ -15,6 +15,9 @@ const PulseEvery = 40 * time.Millisecond
 // LagAfter is how long a grant may go unanswered before its builder tells the dispatcher that the readout lags.
 const LagAfter = 40 * time.Millisecond
 
+// CloggedAfter is how long a link must have kept a builder waiting before its unneeded answers are worth a new link.
+const CloggedAfter = 3 * LagAfter
+
 // Timing is the clock settings that dispatcher and builders share. They follow
 // from the site, and change where and when events are judged, never how.
 type Timing struct {

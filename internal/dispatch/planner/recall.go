@@ -1,0 +1,37 @@
+package planner
+
+// A step acts only on the slices that are given out after it. Those in flight were sized for a site that has since become far
+// slower, or by a wrong estimate, and can take longer than the memory lasts. So they are taken back, and built on the floor
+// (journal/taking-grants-back.md).
+
+import "valmont.example/kestrel/internal/proto/timing"
+
+// recallAbove is the share of the fullest memory that the backlog must take before anything is taken back.
+const recallAbove = 0.55
+
+// MayRecall reports whether the memory is about to run out, and a new attempt would be quicker than one of an earlier step.
+func (pl *Planner) MayRecall() bool {
+	s, g := pl.step(), pl.floor.read
+	// With hundreds of readouts the messages cost as much as the bytes, so a readout that is short would gain nothing.
+	if pl.sizer.sliceBytes > timing.ModestSliceBytes && !pl.capacity.readoutsKeepUp() {
+		return false
+	}
+	filling := pl.floor.pressed || g.inMemory > recallAbove*g.room
+	return filling && s.early && s.level == len(pl.ladder.levels)-1 && s.parking != parkAll && pl.waits.provenDelay() < pl.timing.Park/4
+}
+
+// Outdated reports whether a slice in flight was planned below the top level, and has work left to do.
+func (pl *Planner) Outdated(s *Slice) bool {
+	return s.Builds() && !s.writing && (!s.Early || s.Level < len(pl.ladder.levels)-1)
+}
+
+// Outlast reports whether so many events would take longer than the memory has left, at the speed at which results are coming.
+func (pl *Planner) Outlast(events float64) bool {
+	g := pl.floor.read
+	left := min(ratio(g.room, pl.rate), pl.timing.Buffer.Seconds()) // until the floor rises, the shortage may yet pass
+	if pl.floor.pressed {
+		left = min(ratio(giveUpAbove*g.room-g.reach, pl.rate), left)
+	}
+	afresh := 4 * pl.flow.calm // a new attempt has two steps, and shares the site with all the others
+	return pl.capacity.measured && events > pl.capacity.eventsPerS()*max(left, afresh.Seconds())
+}
