@@ -23,7 +23,7 @@ const (
 )
 
 // mostRises bounds how often the floor's descent is made twice as long.
-const mostRises = 4
+const mostRises = 3
 
 // gauges is all that the floor reads. Its counts are of events.
 type gauges struct {
@@ -108,7 +108,12 @@ func (f *floor) fillsUp(t timing.Timing, elapsed time.Duration, g gauges, moving
 
 // fallsBehind reports whether the backlog is growing by over a quarter of the beam, although work moves.
 func (f *floor) fallsBehind(t timing.Timing) bool {
-	return f.read.unfinished-f.earlier > f.read.rate*t.Park.Seconds()/4
+	return f.finishing(t) < f.read.rate*3/4
+}
+
+// finishing is the events a second that are being finished, going by the backlog's growth.
+func (f *floor) finishing(t timing.Timing) float64 {
+	return max(f.read.rate-(f.read.unfinished-f.earlier)/t.Park.Seconds(), 0)
 }
 
 // goesOnLosing reports whether dead time is still being named well after work has begun to move.
