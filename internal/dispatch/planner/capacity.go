@@ -110,6 +110,10 @@ type capacity struct {
 	resuming, settling bool
 	measuredSince      time.Duration
 	limpsUntil         time.Duration // until then, a second outage counts as slowness
+
+	// These are as given to Misjudge.
+	misjudged   model.Resource
+	misjudgedBy float64
 }
 
 func newCapacity(c Config) capacity {
@@ -394,10 +398,18 @@ func (c *capacity) bottleneck() resource {
 
 // seconds is how long some work keeps a resource busy, by its limit.
 func (c *capacity) seconds(l limit, w work) float64 {
+	if c.misjudgedBy > 0 && l.kind == c.misjudged {
+		l.perS *= c.misjudgedBy
+	}
 	if l.resource == theFarm {
 		return c.cost(theFarm, w) / max(l.perS*c.builders, math.SmallestNonzeroFloat32)
 	}
 	return ratio(c.cost(l.resource, w), l.perS)
+}
+
+// Misjudge multiplies every estimate of a resource's speed by a factor. Tests use it to show that no beam depends on the estimates.
+func (pl *Planner) Misjudge(kind model.Resource, factor float64) {
+	pl.capacity.misjudged, pl.capacity.misjudgedBy = kind, factor
 }
 
 // time is how many seconds some work keeps the scarcest resource busy.

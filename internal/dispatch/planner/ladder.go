@@ -19,7 +19,7 @@ const (
 	leastBacklog, sureBacklog = 0.2, 0.45
 	// From then on the backlog is steered towards heldBacklog. That keeps the bottleneck busy, and leaves room for the next fault.
 	heldBacklog = 0.25
-	// Past mostBacklog dead time is near, and the best step is taken whatever the estimates say.
+	// Past mostBacklog dead time is near, and the step that is estimated to be best is taken.
 	mostBacklog = 0.65
 )
 
@@ -303,6 +303,9 @@ func (pl *Planner) needsCertainty(lasted time.Duration) bool {
 
 // needed is the events a second that a step must carry to bring the backlog to where it is held. It is infinite if the best step is called for.
 func (pl *Planner) needed(b backlog) float64 {
+	if b.reach > mostBacklog*b.room { // a few late slices do not raise the floor, but their hedges should be quick
+		return math.Inf(1)
+	}
 	// Stage two frees the buffer in the time that stage one leaves, and the lowest step that carries the beam leaves none.
 	if pl.buffer.fill > pl.buffer.marks().heldFill && pl.capacity.limitOf(theFarm) != nil {
 		return math.Inf(1)

@@ -18,6 +18,9 @@
 //  5. Believe a trial over an estimate. The lowest step is tried when its estimate is in doubt (retry.go), whole slices show
 //     whether a readout has recovered (probe.go), and prescales are tried when parking falls behind (parkedspeed.go).
 //
+// All of those rest on estimates. Beneath them, measured fills set a floor under the step (floor.go, buffer.go), and slices
+// of a lower step are taken back if the memory would not outlast them (recall.go).
+//
 // It is a state machine with no I/O and no clock: times are passed in, counted from the run's start.
 package planner
 

@@ -34,6 +34,9 @@ type piece struct {
 	grantedAt time.Duration // by process.ran
 	sending   job           // at the readout's port
 	counted   float64       // the events that source.records has had
+	// uses is what sending it takes of cores and ports. withdrawn means that its link has been replaced meanwhile.
+	uses      []job
+	withdrawn bool
 }
 
 // fetch begins a round.
@@ -110,15 +113,22 @@ func (l *source) sendNext() {
 			})
 		}
 	}
-	from.compute(sending, func() {
-		l.wire.use(bytes, nil, passed)
+	p.uses = append(p.uses, from.cores.use(sending.Seconds(), from.process, func() {
+		if p.withdrawn {
+			return
+		}
+		receiving := l.wire.use(bytes, nil, passed)
 		p.sending = from.wire.use(bytes/group, nil, func() {
+			if p.withdrawn {
+				return
+			}
 			p.fetched += bytes
 			l.outcome.sent(p.attempt, bytes)
 			passed()
 			next()
 		})
-	})
+		p.uses = append(p.uses[:0], receiving, p.sending)
+	}))
 }
 
 // countArrived adds the events of a piece that have come since the last call.
@@ -154,6 +164,11 @@ func (a *attempt) chargeUnanswered() {
 			}
 		}
 	}
+	a.after(0, func() { // by when the attempt has ended
+		for i := range a.links {
+			a.links[i].renewIfClogged()
+		}
+	})
 }
 
 // slowest is as fetch.Job.Slowest.
