@@ -86,9 +86,11 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	}
 	switch old := (ids.Range{End: inMemory}); {
 	case b.free() < timing.Depth || !d.planner.HasRoomForSpilled():
+	case len(again) == 0 && (len(fresh) == 0 || !old.Has(fresh[0].First)):
+	case d.planner.SpilledMustWait(now, b.sliceBytes):
 	case len(again) > 0:
 		return fromAgain, again[0]
-	case len(fresh) > 0 && old.Has(fresh[0].First):
+	default:
 		return fromFresh, fresh[0]
 	}
 	return fromFresh, ids.Range{}

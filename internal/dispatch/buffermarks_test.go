@@ -30,13 +30,3 @@ func TestPrescalesBeginWhenTheProtectedStreamsHaveOnlyTheirReserveLeft(t *testin
 		}
 	}
 }
-
-func TestANearlyFullBufferHasNoPrescalesOnlyWhileItEmpties(t *testing.T) {
-	for freed, sheds := range map[float64]bool{0: true, 0.9: true, 2: false} {
-		r := newRig(small(4, len(charmPrescales), 3, 0).with(func(sh *shape) { sh.fillIn = 0.001 }))
-		r.fill, r.fillOut = 0.85, freed*r.fillIn
-		if r.run(3 * s); (r.Ladder().Level > 0) != sheds {
-			t.Errorf("while stage two frees %v times what comes in: %v", freed, r)
-		}
-	}
-}

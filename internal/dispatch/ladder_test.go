@@ -251,7 +251,7 @@ func TestAStragglerMayBeParkedInABufferThatIsOverHalfFull(t *testing.T) {
 }
 
 func TestTheBuffersLevelRisesInTimeAndFallsToZero(t *testing.T) {
-	m := newRig(small(2, len(charmPrescales), 2, 0).with(func(sh *shape) { sh.fillIn = 0.025 }))
+	m := newRig(small(2, len(charmPrescales), 10, 0).with(func(sh *shape) { sh.fillIn = 0.025 }))
 	for m.now < 60*s {
 		if m.run(10 * ms); m.Ladder().Level > 0 && (m.fill <= shedAbove || m.Loads()[0].Resource != model.BufferResource) {
 			t.Fatalf("the level rose without cause: %v", m)
@@ -268,14 +268,6 @@ func TestTheBuffersLevelRisesNoFurtherThanNeeded(t *testing.T) {
 	m := newRig(small(1, len(charmPrescales), 2, 0).with(func(sh *shape) { sh.fillIn = 0.025 }))
 	m.fillOut = 0.016
 	if m.run(600 * s); m.peakFill > 0.70 || m.dropped > 0.45*600 {
-		t.Error(m)
-	}
-}
-
-func TestAFullButSteadyBufferShedsNothing(t *testing.T) {
-	m := newRig(small(2, len(charmPrescales), 2, 0))
-	m.fill = 0.9
-	if m.run(10 * s); m.dropped > 0 {
 		t.Error(m)
 	}
 }

@@ -6,6 +6,7 @@ package planner
 // marks move with that one (journal/when-prescales-begin.md).
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -18,8 +19,10 @@ const (
 	mostShedAbove = 0.91
 	// leastCalmGap keeps that error from switching the prescales on and off.
 	leastCalmGap = 0.005
-	// mostInflowMemory bounds the time over which the protected streams' inflow is averaged.
-	mostInflowMemory = time.Minute
+	// These bound the time over which the protected streams' inflow is averaged.
+	leastInflowMemory, mostInflowMemory = 4 * time.Second, time.Minute
+	// inflowSettles is how long after the first result that inflow is believed in full.
+	inflowSettles = time.Second
 )
 
 // bufferMarks is the fills at which the dispatcher acts. The constants of the same names are their lowest values.
@@ -39,8 +42,10 @@ func BufferToHold(backlogBytes, reserveBytes float64) float64 {
 }
 
 // marks returns the marks for the buffer's size and the protected streams' inflow. They are the lowest until that is known.
-func (b *buffer) marks() bufferMarks {
-	at := b.prescalesAt()
+func (b *buffer) marks() bufferMarks { return marksAt(b.prescalesAt()) }
+
+// marksAt returns the marks of a buffer whose prescales begin at the given fill.
+func marksAt(at float64) bufferMarks {
 	if at <= ShedAbove {
 		return bufferMarks{ParkAllBelow, calmBelow, ShedAbove, heldFill, lastParkBelow, parkStragglersBelow}
 	}
@@ -52,11 +57,20 @@ func (b *buffer) marks() bufferMarks {
 }
 
 func (b *buffer) prescalesAt() float64 {
-	p := &b.protected
-	if p.events == 0 || p.beamS == 0 {
-		return 0
+	if reserve := b.protected.reserveBytes(); reserve > 0 {
+		return PrescalesBeginAt(b.bytes, reserve)
 	}
-	return PrescalesBeginAt(b.bytes, p.bytes/p.events*p.beamEvents/p.beamS*p.reserve.Seconds())
+	return 0
+}
+
+// sureOfPrescalesAt is prescalesAt, or higher while a few results could make the protected streams seem larger than they are.
+// It comes down from the highest mark within inflowSettles. That takes no time if the buffer is far too small for the reserve.
+func (b *buffer) sureOfPrescalesAt() float64 {
+	p := &b.protected
+	if p.settled() {
+		return b.prescalesAt()
+	}
+	return PrescalesBeginAt(b.bytes, p.reserveBytes()*float64(p.measuredFor)/float64(inflowSettles))
 }
 
 // PrescalesAt is the fill of the buffer above which prescales rise, or 0 until the protected streams have been measured.
@@ -68,21 +82,34 @@ type protectedInflow struct {
 	reserve           time.Duration // the site's protected_reserve; with 0, nothing is measured
 	bytes, events     float64       // of the slices that were judged in full
 	beamEvents, beamS float64
-	ticked            time.Duration
+	siteRate          float64 // which stands in for the beam's until there has been one
+	// measuredFor is the time since the first result, if there has been any.
+	measuredFor time.Duration
+	anyResult   bool
+}
+
+// settled reports whether the inflow is as well known as it needs to be.
+func (p *protectedInflow) settled() bool { return p.reserve == 0 || p.measuredFor >= inflowSettles }
+
+// reserveBytes is the room that the protected streams take in the site's protected_reserve, or 0 if that is not known.
+func (p *protectedInflow) reserveBytes() float64 {
+	return ratio(p.bytes, p.events) * cmp.Or(ratio(p.beamEvents, p.beamS), p.siteRate) * p.reserve.Seconds()
 }
 
 // learn takes the result of a slice of so many events.
 func (p *protectedInflow) learn(events uint64, r wire.Result) {
-	if r.Ending == wire.Durable && r.Unjudged == 0 && r.Bytes > 0 {
+	if p.anyResult = true; r.Ending == wire.Durable && r.Unjudged == 0 && r.Bytes > 0 {
 		p.bytes, p.events = p.bytes+float64(r.ProtectedBytes)+float64(events), p.events+float64(events) // a verdict takes about a byte
 	}
 }
 
 // tick takes the beam's rate, in events a second.
-func (p *protectedInflow) tick(now time.Duration, rate float64) {
-	elapsed := min(max(now-p.ticked, 0), 10*tickEvery).Seconds()
-	if p.ticked = now; rate > 0 && p.reserve > 0 {
-		kept := math.Exp(-elapsed / min(max(p.reserve, trendWindow), mostInflowMemory).Seconds())
+func (p *protectedInflow) tick(since time.Duration, rate float64) {
+	if since = min(since, 10*tickEvery); p.anyResult {
+		p.measuredFor += since
+	}
+	if elapsed := since.Seconds(); rate > 0 && p.reserve > 0 {
+		kept := math.Exp(-elapsed / min(max(p.reserve, leastInflowMemory), mostInflowMemory).Seconds())
 		p.bytes, p.events, p.beamEvents, p.beamS = kept*p.bytes, kept*p.events, kept*p.beamEvents+rate*elapsed, kept*p.beamS+elapsed
 	}
 }

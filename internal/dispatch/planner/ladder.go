@@ -113,8 +113,9 @@ func stepsOf(levels []wire.LevelCost) []step {
 // adjusted is a step as it is taken now. It has the prescales that the buffer needs if those are higher, and a step
 // that judges events in full fetches any slow readouts last.
 func (pl *Planner) adjusted(s step) step {
+	level, early := pl.buffer.floor(pl.ladder.levels)
+	s.level, s.early = max(s.level, level), s.early || early
 	s.last = !s.early && s.parking != parkAll && !pl.ladder.last.Empty() && !pl.ladder.declared.Start.Empty()
-	s.level = max(s.level, min(pl.buffer.level, len(pl.ladder.levels)-1))
 	return s
 }
 

@@ -51,6 +51,7 @@ func (pl *Planner) Hear(now time.Duration, r *wire.Report, wasSilent bool) {
 		pl.capacity.fresh.busy += r.Busy.Seconds()
 	}
 	pl.inherit(now, r.Recent, r.RecentLastShare)
+	pl.buffer.inherit(r.Recent)
 	pl.noteLaggards(now, r.Laggards)
 	if slices.ContainsFunc(r.Laggards, func(l wire.Laggard) bool { return l.Records > 0 }) {
 		pl.flow.moved = now
@@ -58,7 +59,7 @@ func (pl *Planner) Hear(now time.Duration, r *wire.Report, wasSilent bool) {
 }
 
 // NoteStored takes the result of any slice of so many events, for what it has put into the buffer.
-func (pl *Planner) NoteStored(events uint64, r wire.Result) { pl.buffer.protected.learn(events, r) }
+func (pl *Planner) NoteStored(events uint64, r wire.Result) { pl.buffer.stored(events, r) }
 
 // NoteBuffer takes a builder's fresh estimates of the buffer's fill and size.
 func (pl *Planner) NoteBuffer(now time.Duration, fill float64, bytes int64) {
@@ -82,7 +83,7 @@ func (pl *Planner) Measure(now time.Duration, a *Attempt, r wire.Result) (own, u
 		asked = judged.work(pl.ladder.levels).times(events-float64(r.Unjudged)).plus(float64(r.Unjudged), unjudgedEvent)
 		done = asked
 		pl.trend.note(now, events)
-		if pl.buffer.written += pl.capacity.prices.stores(done); a.step.parking != parkAll {
+		if a.step.parking != parkAll {
 			pl.capacity.prices.learn(done, r)
 		}
 		if !a.Spilled {

@@ -110,7 +110,7 @@ func New(c Config, run Run) *Planner {
 		parkingRoom: newParkingRoom(c.Nodes),
 		sizer:       sizer{sliceBytes: timing.SliceBytes(c.Readouts), eventBytes: float64(c.EventBytes)},
 		memory:      memory{readouts: make([]readoutLoad, c.Readouts), losingUntil: math.MinInt64 / 2},
-		buffer:      buffer{bytes: float64(max(c.BufferBytes, 1)), protected: protectedInflow{reserve: c.ProtectedReserve}},
+		buffer:      buffer{bytes: float64(max(c.BufferBytes, 1)), protected: protectedInflow{reserve: c.ProtectedReserve, siteRate: c.Rate}},
 		ladder:      ladder{steps: stepsOf(nil)},
 	}
 	pl.survey(0)
@@ -134,7 +134,7 @@ func (pl *Planner) Tick(now, elapsed time.Duration, builders float64, open int) 
 	pl.sharedBusy = c.sharedBusy()
 	pl.sliceSize.follow(pl.flow.pace, elapsed, !pressed && !pl.ladder.short)
 	pl.followCalm(elapsed, !pressed && !pl.ladder.short && !pl.ladder.overloaded)
-	pl.steerBuffer(now, open)
+	pl.buffer.follow(elapsed, pl.rate, c.farmBusy())
 	pl.floor.follow(t, now, elapsed, pl.gauges(), len(pl.ladder.levels))
 	if c.builders > 0 { // no step would help a site that has no builder
 		pl.climb(now, elapsed, b)

@@ -60,6 +60,11 @@ func TestEachExpectationCanFail(t *testing.T) {
 			Setting: parcel.Setting{Masked: parcel.SetOf(7)}, Counts: parcel.Counts{Saved: with, Rejected: 240_000 - with, Stage1Passed: 8000},
 		}}}}
 	}
+	shedEarly := func(e *evidence, fill, farmLoad float64) {
+		shed(e, fill, fill)
+		e.blocks[1].Shares = []model.Share{{Setting: parcel.Setting{Level: 1, Early: true}}}
+		e.loads = []model.Load{{Resource: model.FarmResource, Load: farmLoad}}
+	}
 	for _, c := range []struct {
 		want   string // the only violation, or "" for none
 		change func(*evidence)
@@ -97,6 +102,10 @@ func TestEachExpectationCanFail(t *testing.T) {
 			shed(e, 0.7, 0.7)
 			e.blocks[1].Shares = []model.Share{{Setting: parcel.Setting{Level: 1, Early: true}}}
 		}},
+		{"waited more than 40 ms", func(e *evidence) { shedEarly(e, 0.8, 0.1) }},
+		{"waited more than 40 ms", func(e *evidence) { shedEarly(e, 0.68, 0.8) }},
+		{"", func(e *evidence) { shedEarly(e, 0.75, 0.8) }},
+		{"", func(e *evidence) { shedEarly(e, 0.9, 0.1) }},
 		{"menu.stage1_pass:", func(e *evidence) { e.run.Totals.Stage1Passed = 7000 }},
 		{"menu.saved:", func(e *evidence) { e.run.Totals.Saved, e.run.Totals.Rejected = 100, 299_900 }},
 		{"", func(e *evidence) { masked(e, 3000, 6) }},

@@ -2,9 +2,11 @@ package fill
 
 import (
 	"math"
+	"slices"
 	"sort"
 	"time"
 
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -15,6 +17,9 @@ const (
 	// Prescales must be back at level 0 when the fill is down to shedBelow. Control reports the mean fill, so this
 	// leaves room for stores that are fuller than the mean.
 	shedBelow = 0.45
+	// Prescales may act early for stage two's sake once the fill has passed earlyAbove, if the beam needs over busyFarm of the farm.
+	// Past alwaysEarlyAbove they may on any farm.
+	earlyAbove, busyFarm, alwaysEarlyAbove = 0.7, 0.15, 0.85
 	// The readouts show that the site was short if an event used waitedAbove of their buffer. They also show it if an event
 	// used queuedAbove of it behind a queue, in which at least queueLength of the beam used half as much.
 	waitedAbove, queuedAbove = 0.4, 0.2
@@ -50,7 +55,7 @@ func (e evidence) checkPrescales(f *findings, r *Report) {
 		before = level
 	}
 	f.unless(!late || r.BufferPeak > shedAbove || len(r.HostsLost) > 0, "prescales rose, though the buffer never passed %.0f%%", 100*r.BufferPeak)
-	f.unless(!early || e.fellBehind(r),
+	f.unless(!early || e.fellBehind(r) || r.stageTwoNeededTheFarm(),
 		"prescales acted early, though the readouts had no queue, and no event waited more than %.0f ms", r.ResidenceMs.Max)
 	f.unless(!fetchedLast || e.fellBehind(r),
 		"boards were fetched last, though the readouts had no queue, and no event waited more than %.0f ms", r.ResidenceMs.Max)
@@ -67,6 +72,12 @@ func (e evidence) fellBehind(r *Report) bool {
 	}
 	queueMs := float64(residence.Quantile(max(1-queueLength.Seconds()/r.BeamS, 0))) / 1000
 	return r.ResidenceMs.Max > waitedAbove*bufferMs || r.ResidenceMs.Max > queuedAbove*bufferMs && queueMs > queuedAbove/2*bufferMs
+}
+
+// stageTwoNeededTheFarm reports whether the buffer was so full that stage one had to leave more of the farm to stage two.
+func (r *Report) stageTwoNeededTheFarm() bool {
+	busy := slices.ContainsFunc(r.Loads, func(l model.Load) bool { return l.Resource == model.FarmResource && l.Load > busyFarm })
+	return r.BufferPeak > alwaysEarlyAbove || busy && r.BufferPeak > earlyAbove
 }
 
 // mostFill returns the buffer's highest fill between two times, and whether the fill fell at every sample. known is
