@@ -32,7 +32,7 @@ func (pl *Planner) Outlast(events float64) bool {
 	if pl.floor.pressed {
 		left = min(ratio(giveUpAbove*g.room-g.reach, pl.rate), left)
 	}
-	afresh := 4 * pl.flow.calm // a new attempt has two steps, and shares the site with all the others
+	afresh := 4 * pl.flow.calm                                           // a new attempt has two steps, and shares the site with all the others
 	perS := min(pl.capacity.eventsPerS(), pl.floor.finishing(pl.timing)) // the first stays as it was while no result comes
 	return pl.capacity.measured && events > perS*max(left, afresh.Seconds())
 }
