@@ -12,4 +12,4 @@ A start [leaves a spilled backlog for later](a-returned-backlog-cost-the-next-fi
 
 **Test.** `TestABacklogWaitsForTheNextFillEvenIfAReadoutIsOutvotedAtTheStop`, with counters that are just ahead, far ahead and behind.
 
-**Cost.** An outvoted readout that still runs the previous release drops its part of such a backlog, which is then incomplete.
+**Cost.** None. Below site version 4 the start still waits, since a readout of the previous release would drop its part.

@@ -64,7 +64,8 @@ func (en *Endings) ReportBlocks(report nodeapi.BlockReport, now time.Time) (uint
 	var last *model.BlockCut
 	en.noteFront(f, report)
 	released := report.Front.NextID
-	if rest := report.Spilled; rest != nil && en.runControl.startIsOverdue(f) {
+	kept := len(report.Outvoted) == 0 || en.SiteVersion() >= siteversion.Fourth // an earlier program drops an ended fill in which it was outvoted
+	if rest := report.Spilled; rest != nil && kept && en.runControl.startIsOverdue(f) {
 		report.Ended, report.Blocks, released = true, slices.Concat(report.Blocks, rest.Last), rest.Released
 		if f.Advance(timeline.NextStart) {
 			en.fills.Save(f)
