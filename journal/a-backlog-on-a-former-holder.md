@@ -29,13 +29,14 @@ The new holder stores nothing of this. It finds the IDs from its own buffer, so 
 
 ## On real processes
 
-Each case ran on three readouts with feeders on TCP, at 500 events a second.
+Each case ran on three readouts. Unless it says otherwise, the feeders used TCP, at 500 events a second.
 
 | Case | Not whole, before | After |
 |---|---|---|
 | The holder reboots for 14 s | 5,784 | 0 |
-| The same, while control and the spare restart, and the old machine freezes and restarts again | not run | 0 |
+| The same, while control and the spare restart, and the old machine freezes and restarts again | not run | 0 with a feeder's ring of 10 s. With one of 3.6 s, 144 from the holder's memory, which that ring had dropped before the move |
 | The same, with a spare that has no cables | not run | 0 |
+| The same, with rings and a second cable, at 500 and at 5,000 events a second | not run | The 2.9 s of the holder's memory and of the takeover. All that was spilled was whole |
 | The holder returns 30 s after a stop | not run | 0 |
 | A feeder restarts and dials the former holder | 1,480 | 0 from before that restart |
 | The holder never returns, and the next start, `node move` or `write_off_after` ends the wait | not run | The 2,900 or so that only it had. The start took 4 s |
