@@ -7,8 +7,8 @@ package fetch
 
 import (
 	"slices"
-	"sync"
 
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/util/prefetch"
 )
 
@@ -27,12 +27,18 @@ type columns struct {
 	groups []int    // the first board of each group that has columns
 }
 
-var idleColumns = sync.Pool{New: func() any { return new(columns) }}
+// idleColumns keeps the memory of as many steps as a builder has at once. A sync.Pool would lose it at every other
+// collection, since a builder may take only one slice between two.
+var idleColumns = make(chan *columns, timing.Depth)
 
 // openColumns gives columns to the requests of the step that has begun. It does so for each group of boards that are all
 // asked for singly, and for the same events.
 func (j *Job) openColumns() *columns {
-	c, requests := idleColumns.Get().(*columns), j.waiting.others
+	c, requests := new(columns), j.waiting.others
+	select {
+	case c = <-idleColumns:
+	default:
+	}
 	if c.events, c.places, c.groups = int(j.Range.Len()), nil, c.groups[:0]; len(requests) == 0 || len(requests[0].places)*sparsest < c.events {
 		return c
 	}
@@ -49,8 +55,10 @@ func (j *Job) openColumns() *columns {
 	for group, count := range narrowIn {
 		if count == groupBoards {
 			c.groups = append(c.groups, group*groupBoards)
-			c.memory = slices.Grow(c.memory[:0], len(j.Offsets))[:len(j.Offsets)]
 		}
+	}
+	if len(c.groups) > 0 && len(c.memory) < len(j.Offsets) {
+		c.memory = make([]uint32, len(j.Offsets)+len(j.Offsets)/2) // slices vary
 	}
 	for i := range requests {
 		if r := &requests[i]; narrowIn[r.firstBoard/groupBoards] == groupBoards {
@@ -87,4 +95,9 @@ func (c *columns) copyGroup(rows []uint32, width, board int, places []uint32) {
 }
 
 // close frees the memory. No piece of the step may still be arriving.
-func (c *columns) close() { idleColumns.Put(c) }
+func (c *columns) close() {
+	select {
+	case idleColumns <- c:
+	default:
+	}
+}
