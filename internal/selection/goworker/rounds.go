@@ -24,6 +24,7 @@ type worker struct {
 	orders, replies int
 	watch           cputime.Stopwatch
 	event           event.Event
+	seldomAsked     bool // its last blocking wait for an order was longer than longPatience
 }
 
 func (w *worker) attach(arena, exchange, orders, replies int) error {
@@ -62,22 +63,31 @@ func (w *worker) doRounds() error {
 	}
 }
 
+// A worker waits so long for an order before it tells the Go runtime that it is idle. Until then the runtime's monitor
+// thread goes on polling, so the short time is for a worker whose slices are far apart (journal/the-farms-share.md).
+const longPatience, shortPatience = 100 * time.Millisecond, 8 * time.Millisecond
+
 // awaitOrder makes only raw system calls while orders keep coming. An ordinary call that blocks wakes the Go runtime's
 // monitor thread, which then polls every 20 µs for a while.
 func (w *worker) awaitOrder() error {
 	var order [1]byte
-	poll, patience := unix.PollFd{Fd: int32(w.orders), Events: unix.POLLIN}, unix.NsecToTimespec(int64(100*time.Millisecond))
+	waited := longPatience
+	if w.seldomAsked {
+		waited = shortPatience
+	}
+	poll, patience := unix.PollFd{Fd: int32(w.orders), Events: unix.POLLIN}, unix.NsecToTimespec(int64(waited))
 	if ready, _, _ := unix.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&poll)), 1, uintptr(unsafe.Pointer(&patience)), 0, 0, 0); ready == 1 {
 		if n, _, _ := unix.RawSyscall(unix.SYS_READ, uintptr(w.orders), uintptr(unsafe.Pointer(&order)), 1); n == 1 {
 			return nil
 		}
 	}
-	for {
+	for blocked := time.Now(); ; {
 		switch n, err := unix.Read(w.orders, order[:]); {
 		case errors.Is(err, unix.EINTR):
 		case n == 0:
 			return io.EOF
 		default:
+			w.seldomAsked = waited+time.Since(blocked) > longPatience
 			return err
 		}
 	}
