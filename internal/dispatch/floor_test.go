@@ -3,6 +3,8 @@ package dispatch
 import (
 	"testing"
 	"time"
+
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // lostOnlyAtFirst runs a site that a prescale level can carry, and reports whether it had dead time before it settled.
@@ -76,5 +78,45 @@ func TestSlicesInTwoStepsNameTheSlowReadouts(t *testing.T) {
 		if a.plan.Early && !a.plan.FetchedLast.Has(slowMachine*r.readouts/r.machines) {
 			t.Fatalf("a slice has %+v", a.plan.Rung)
 		}
+	}
+}
+
+// The spill fills in 20 s, and stays nearly full from then on.
+func TestALastingSmallShortageWithASpillNeverMeetsTheFloor(t *testing.T) {
+	for name, shorten := range map[string]func(*rig){
+		"the farm":         func(r *rig) { r.farm = 0.95 },
+		"a readout's port": func(r *rig) { r.ports[0].speed, r.spillCost, r.asksForABoard = 0.95, 0, 1 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newRig(large(1).with(medium).with(withSpill(1)))
+			r.run(2 * s)
+			shorten(r)
+			got := r.measure(60 * s)
+			if t.Log(r); r.lost() > 0 || got.atLevel[r.levels-1] > 0 || got.dropped > 0.15*got.built {
+				t.Errorf("the levels were %.1f", got.atLevel[:r.levels])
+			}
+		})
+	}
+}
+
+func TestASuccessorKeepsTheFloorUnderWrongEstimates(t *testing.T) {
+	r := newRig(large(1).with(medium))
+	r.planner.Misjudge(model.FarmResource, 10)
+	r.run(2 * s)
+	r.farm = 0.4
+	for range 4 {
+		for r.run(5 * s); r.Ladder().Level < r.levels-1; {
+			r.run(TickEvery)
+		}
+		r.takeOver()
+		r.planner.Misjudge(model.FarmResource, 10)
+	}
+	if r.run(5 * s); r.lost() > 0 {
+		t.Error(r)
+	}
+	r.farm = 2
+	if r.run(3 * s); r.measure(2*s).early > 0 {
+		t.Errorf("3 s after the shortage: %v", r)
 	}
 }
