@@ -120,3 +120,19 @@ func TestASuccessorKeepsTheFloorUnderWrongEstimates(t *testing.T) {
 		t.Errorf("3 s after the shortage: %v", r)
 	}
 }
+
+func TestAFloorThatOutlastsTheBeamHoldsNoSpilledEventBack(t *testing.T) {
+	r := newRig(large(1).with(medium).with(withSpill(2)))
+	r.planner.Misjudge(model.FarmResource, 10)
+	r.run(2 * s)
+	r.farm = 0.4
+	for r.run(12 * s); r.Ladder().Level < r.levels-1; {
+		r.run(TickEvery)
+	}
+	r.load, r.farm = 0, 0
+	r.run(s)
+	r.farm = 2
+	if r.run(5 * s); r.readout.written == 0 || r.waiting() > 0.001 {
+		t.Errorf("%.2f s of beam are not built: %v", r.waiting(), r)
+	}
+}

@@ -77,7 +77,7 @@ func (f *floor) follow(t timing.Timing, now, elapsed time.Duration, g gauges, le
 		f.height, f.eased = levels, 0
 	case f.rises == 1 && f.height > 0 && g.reach < (floorRisesAbove-regrowth/2)*g.room && moving:
 		f.height = 0 // the shortage may be over, so the estimates get one more chance
-	case taken < floorFallsBelow && g.rate > 0 && moving:
+	case g.rate > 0 && (taken < floorFallsBelow || !moving && taken < floorRisesAbove):
 		f.eased += elapsed
 	}
 	switch descent := t.Buffer / 8 << f.rises; {
@@ -139,9 +139,10 @@ func (pl *Planner) gauges() gauges {
 	return g
 }
 
-// onFloor is the index of the lowest step that the floor allows.
+// onFloor is the index of the lowest step that the floor allows. With no beam nothing has a deadline, and spilled events
+// are built only at the lowest step. So the floor then waits for the beam's return. A successor may not know the rate yet.
 func (pl *Planner) onFloor() int {
-	if height := min(pl.floor.height, len(pl.ladder.levels)); height > 0 {
+	if height := min(pl.floor.height, len(pl.ladder.levels)); height > 0 && (pl.rate > 0 || pl.ladder.inherited.Early) {
 		return losslessSteps + height - 1
 	}
 	return 0
