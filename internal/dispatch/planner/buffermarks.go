@@ -21,7 +21,7 @@ const (
 	leastCalmGap = 0.005
 	// These bound the time over which the protected streams' inflow is averaged.
 	leastInflowMemory, mostInflowMemory = 4 * time.Second, time.Minute
-	// inflowSettles is how long after the first result that inflow is believed in full.
+	// inflowSettles is the beam whose results are needed to believe that inflow in full.
 	inflowSettles = time.Second
 )
 
@@ -64,13 +64,21 @@ func (b *buffer) prescalesAt() float64 {
 }
 
 // sureOfPrescalesAt is prescalesAt, or higher while a few results could make the protected streams seem larger than they are.
-// It comes down from the highest mark within inflowSettles. That takes no time if the buffer is far too small for the reserve.
+// It comes down from the highest mark as they add up. That takes no time if the buffer is far too small for the reserve.
 func (b *buffer) sureOfPrescalesAt() float64 {
 	p := &b.protected
 	if p.settled() {
 		return b.prescalesAt()
 	}
-	return PrescalesBeginAt(b.bytes, p.reserveBytes()*float64(p.measuredFor)/float64(inflowSettles))
+	return PrescalesBeginAt(b.bytes, p.reserveBytes()*p.measured)
+}
+
+// leastPrescalesAt is the lowest that prescalesAt is likely to become. Protected events may be so rare that the results so far have had none.
+func (b *buffer) leastPrescalesAt(eventBytes float64) float64 {
+	const missed = 3
+	more := *b
+	more.protected.bytes += missed * eventBytes
+	return more.prescalesAt()
 }
 
 // PrescalesAt is the fill of the buffer above which prescales rise, or 0 until the protected streams have been measured.
@@ -83,32 +91,35 @@ type protectedInflow struct {
 	bytes, events     float64       // of the slices that were judged in full
 	beamEvents, beamS float64
 	siteRate          float64 // which stands in for the beam's until there has been one
-	// measuredFor is the time since the first result, if there has been any.
-	measuredFor time.Duration
-	anyResult   bool
+	// measured is the events of all results so far, in multiples of inflowSettles of beam.
+	measured float64
 }
 
 // settled reports whether the inflow is as well known as it needs to be.
-func (p *protectedInflow) settled() bool { return p.reserve == 0 || p.measuredFor >= inflowSettles }
+func (p *protectedInflow) settled() bool { return p.reserve == 0 || p.measured >= 1 }
+
+func (p *protectedInflow) eventsPerS() float64 {
+	return cmp.Or(ratio(p.beamEvents, p.beamS), p.siteRate)
+}
 
 // reserveBytes is the room that the protected streams take in the site's protected_reserve, or 0 if that is not known.
 func (p *protectedInflow) reserveBytes() float64 {
-	return ratio(p.bytes, p.events) * cmp.Or(ratio(p.beamEvents, p.beamS), p.siteRate) * p.reserve.Seconds()
+	return ratio(p.bytes, p.events) * p.eventsPerS() * p.reserve.Seconds()
 }
 
 // learn takes the result of a slice of so many events.
 func (p *protectedInflow) learn(events uint64, r wire.Result) {
-	if p.anyResult = true; r.Ending == wire.Durable && r.Unjudged == 0 && r.Bytes > 0 {
+	if r.Ending == wire.Durable {
+		p.measured += ratio(float64(events), p.eventsPerS()*inflowSettles.Seconds())
+	}
+	if r.Ending == wire.Durable && r.Unjudged == 0 && r.Bytes > 0 {
 		p.bytes, p.events = p.bytes+float64(r.ProtectedBytes)+float64(events), p.events+float64(events) // a verdict takes about a byte
 	}
 }
 
 // tick takes the beam's rate, in events a second.
 func (p *protectedInflow) tick(since time.Duration, rate float64) {
-	if since = min(since, 10*tickEvery); p.anyResult {
-		p.measuredFor += since
-	}
-	if elapsed := since.Seconds(); rate > 0 && p.reserve > 0 {
+	if elapsed := min(since, 10*tickEvery).Seconds(); rate > 0 && p.reserve > 0 {
 		kept := math.Exp(-elapsed / min(max(p.reserve, leastInflowMemory), mostInflowMemory).Seconds())
 		p.bytes, p.events, p.beamEvents, p.beamS = kept*p.bytes, kept*p.events, kept*p.beamEvents+rate*elapsed, kept*p.beamS+elapsed
 	}

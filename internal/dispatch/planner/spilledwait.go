@@ -31,7 +31,7 @@ func (pl *Planner) SpilledMustWait(now time.Duration, sliceBytes int) bool {
 	if prices.parked.events == 0 { // for all that is known, every event is parked
 		coming = (pl.inFlight.events + next.events) * prices.eventBytes
 	}
-	fill, mark := max(b.fill, b.latest)+b.unreported/b.bytes, b.marks().parkAllBelow
+	fill, mark := max(b.fill, b.latest)+b.unreported/b.bytes, marksAt(b.leastPrescalesAt(prices.eventBytes)).parkAllBelow
 	if !b.known { // idle builders tell only of a buffer that is over a quarter full
 		fill = ParkAllBelow / 2
 	}
