@@ -133,8 +133,8 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | T9 | [Sites of 480 readouts tip over with cores to spare](tipping-over.md) | Fixed in part | `TestASuccessorOnABusySiteKeepsItsPredecessorsSliceSize` |
 | T9 | A shortage of a second drops low-priority events that could have waited | [Fixed](the-control-of-load.md) | `TestAShortageOfASecondShedsNothing` |
 | T9 | A new dispatcher loses beam that a prescale level would have carried | **Open** | [`TestOpenBugANewDispatcherOverloadsAReadoutThatHasJustSlowed`](../internal/dispatch/openbugs_test.go) |
-| T9 | A starved readout loses beam that a prescale level would have carried | **Open** | [`TestOpenBugAStarvedReadoutCausesDeadTimeBeforeTheLevelActs`](../internal/dispatch/openbugs_test.go) |
-| T9 | Half of the farm loses beam that a prescale level would have carried | **Open** | [`TestOpenBugHalfOfTheFarmParksTooLongBeforeItTriesPrescales`](../internal/dispatch/openbugs_test.go) |
+| T9 | A starved readout loses beam that a prescale level would have carried | [Fixed in part](taking-grants-back.md) | `TestTheWholeSlicesThatAStarvedReadoutOwesAreTakenBack` |
+| T9 | Half of the farm loses beam that a prescale level would have carried | [Fixed](bugs/parking-was-slower-than-judging.md) | `TestHalfOfTheFarmTriesPrescalesBeforeParkingLosesBeam` |
 | T9 | A new dispatcher parks its first slices on stores that cannot take them | **Open** | [`TestOpenBugANewDispatcherFloodsStoresThatHaveJustSlowed`](../internal/dispatch/openbugs_test.go) |
 | T10 | An event over 8 MiB is dead time | **Open** | [`TestAnEventOverEightMiBIsKeptIfTheReadoutHasRoom`](../internal/readout/feed/openlimits_test.go) |
 | T10 | A lone readout's corrected counter is refused | **Open** | [`TestALoneReadoutTakesEventsAgainOnceItsCounterIsCorrected`](../internal/readout/feed/openlimits_test.go) |

@@ -25,4 +25,4 @@ On real processes, two farm nodes of one core each took 5,000 events/s, and one 
 | Asking the present estimate whether a trial is worthwhile | The first group lost 889 s. That estimate is the very figure that parking spoils |
 | Beginning the trial half a second sooner | The first group lost 695 s, but 29 sites of the second got worse |
 
-**Still open.** If parking is far slower than judging, dead time begins before the trial does. `TestOpenBugHalfOfTheFarmParksTooLongBeforeItTriesPrescales` shows that.
+**The rest of it.** If parking was far slower than judging, dead time began before the trial did. The trial now also begins when [the floor](../a-floor-under-the-ladder.md) rises while every event is being parked, unless parking has carried the beam within the last 30 s. Without that exception, a farm that only parking could carry lost 3.5 s to a needless trial. The test is `TestHalfOfTheFarmTriesPrescalesBeforeParkingLosesBeam`.

@@ -12,7 +12,7 @@ type Setting struct {
 	// Masked holds the boards that are not counted as part of the detector.
 	Masked Set `json:"masked,omitempty"`
 	// FetchedLast holds the boards of slow readouts. They were fetched only for the events whose algorithms asked for
-	// them, or that stage one did not reject. Every line still saw every event.
+	// them, or that stage one did not reject. That by itself keeps no event from any line.
 	FetchedLast Set `json:"fetched_last,omitempty"`
 }
 
