@@ -3,6 +3,7 @@ package readout
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -54,9 +55,7 @@ type Sender struct {
 	waiter  buffer.Waiter
 	scratch buffer.Scratch
 	gaveUp  time.Time // the last wait for data that was in vain
-	frame   []byte
-	vectors [][]byte
-	unsent  []byte // what the socket had no room for
+	unsent  []byte    // what the socket had no room for
 }
 
 func (r *readout) serveGrants(ctx context.Context, conn *link.Socket, in *wire.Reader, _ wire.Hello) error {
@@ -73,17 +72,16 @@ func (r *readout) answerGrants(ctx context.Context, conn *link.Socket, in *wire.
 	remote := !conn.Local()
 	conn.EnlargeSendBuffer()
 	conn.ProbeAmong(r.builders)
-	for {
+	for grant := new(wire.Grant); ; {
 		body, err := in.Expect(wire.KindGrant)
 		if err != nil {
 			return err
 		}
-		grant, err := wire.DecodeGrant(body)
-		if err == nil {
+		if *grant, err = wire.DecodeGrantReusing(body, grant.Events); err == nil {
 			if s.packing = nil; remote && (r.packing.port.sending(time.Now(), conn) || grant.Pack) {
 				s.packing = r.packing
 			}
-			err = answer(ctx, &grant)
+			err = answer(ctx, grant)
 		}
 		if err == nil && len(s.unsent) > 0 {
 			err = wire.Send(conn, s.unsent, callTimeout)
@@ -218,18 +216,29 @@ func firstBytes(data [][]byte, bytes int) [][]byte {
 	return data
 }
 
+// message is a piece's frame, and the list of all its parts. Senders share these, since a readout has thousands of them,
+// and a list can be long.
+type message struct {
+	frame   []byte
+	vectors [][]byte
+}
+
+var messages = sync.Pool{New: func() any { return new(message) }}
+
 // send never blocks. It copies to unsent what the socket cannot take at once,
 // so that a hung builder pins no readout memory.
 func (s *Sender) send(piece *wire.Piece, data [][]byte, lend bool) (err error) {
-	s.frame = piece.Append(s.frame[:0])
-	s.vectors = append(append(s.vectors[:0], s.frame), data...)
+	m := messages.Get().(*message)
+	defer messages.Put(m)
+	m.frame = piece.Append(m.frame[:0])
+	m.vectors = append(append(m.vectors[:0], m.frame), data...)
 	var written int
 	if lend {
-		written = s.Socket.Lend(s.vectors)
-	} else if written, err = s.Socket.Offer(s.vectors); err != nil {
+		written = s.Socket.Lend(m.vectors)
+	} else if written, err = s.Socket.Offer(m.vectors); err != nil {
 		return err
 	}
-	for _, v := range s.vectors {
+	for _, v := range m.vectors {
 		skip := min(written, len(v))
 		s.unsent = append(s.unsent, v[skip:]...)
 		written -= skip

@@ -23,17 +23,29 @@ func (s Set) Append(dst []byte) []byte {
 }
 
 // Decode reads what Append wrote, and returns the bytes after it.
-func Decode(src []byte) (Set, []byte, error) {
+func Decode(src []byte) (Set, []byte, error) { return DecodeReusing(src, nil) }
+
+// DecodeReusing is Decode with spare memory for the set.
+func DecodeReusing(src []byte, spare Set) (Set, []byte, error) {
 	in := uvarint.Reader{Rest: src}
 	count := in.Number()
 	if in.Bad || count > uint64(len(in.Rest)/2) {
 		return nil, nil, ErrMalformed
 	}
-	s := make(Set, count)
+	if spare == nil || count > uint64(cap(spare)) {
+		spare = make(Set, count)
+	}
+	s := spare[:count]
 	var at uint64
 	for i := range s {
-		first := at + in.Number()
-		s[i] = Range{first, first + in.Number()}
+		var gap, length uint64
+		if rest := in.Rest; len(rest) >= 2 && rest[0]|rest[1] < 0x80 { // as with nearly all the ranges of scattered events
+			gap, length, in.Rest = uint64(rest[0]), uint64(rest[1]), rest[2:]
+		} else {
+			gap, length = in.Number(), in.Number()
+		}
+		first := at + gap
+		s[i] = Range{first, first + length}
 		if in.Bad || s[i].Empty() || i > 0 && first <= at {
 			return nil, nil, ErrMalformed
 		}

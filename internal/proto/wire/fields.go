@@ -54,8 +54,10 @@ func (f *fields) slice() ids.Range {
 	return r
 }
 
-func (f *fields) set() ids.Set {
-	s, rest, err := ids.Decode(f.Rest)
+func (f *fields) set() ids.Set { return f.setReusing(nil) }
+
+func (f *fields) setReusing(spare ids.Set) ids.Set {
+	s, rest, err := ids.DecodeReusing(f.Rest, spare)
 	f.Rest, f.Bad = rest, f.Bad || err != nil
 	return s
 }

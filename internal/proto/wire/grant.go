@@ -82,11 +82,14 @@ func (g *Grant) Append(dst []byte) []byte {
 }
 
 // DecodeGrant reads a grant's body.
-func DecodeGrant(body []byte) (Grant, error) {
+func DecodeGrant(body []byte) (Grant, error) { return DecodeGrantReusing(body, nil) }
+
+// DecodeGrantReusing is DecodeGrant with spare memory for the events.
+func DecodeGrantReusing(body []byte, spare ids.Set) (Grant, error) {
 	f := fieldsOf(body)
 	g := Grant{
 		Term: f.Number(), Fill: ids.Fill(f.UpTo(1<<32 - 1)), FirstBoard: f.count(), Boards: f.count(), WantHash: f.flag(),
-		MaxBytes: int(f.UpTo(1 << 40)), HoldSpill: f.flag(), Pack: f.flag(), Events: f.set(), Release: f.release(),
+		MaxBytes: int(f.UpTo(1 << 40)), HoldSpill: f.flag(), Pack: f.flag(), Events: f.setReusing(spare), Release: f.release(),
 	}
 	f.Bad = f.Bad || g.Events.Span().Len() > MaxSliceEvents
 	return g, f.err()

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,6 +46,10 @@ func roundTrip[T any](t *testing.T, want T, frame []byte, kind Kind, decode func
 
 func TestMessagesArriveIntactOrNotAtAll(t *testing.T) {
 	roundTrip(t, grant, grant.Append(nil), KindGrant, DecodeGrant)
+	for _, ranges := range []int{1, 100} {
+		spare := slices.Repeat(ids.Set{{First: 1, End: 2}}, ranges)
+		roundTrip(t, grant, grant.Append(nil), KindGrant, func(body []byte) (Grant, error) { return DecodeGrantReusing(body, spare) })
+	}
 	roundTrip(t, piece, piece.Append(nil), KindPiece, decodePiece)
 	roundTrip(t, assign, assign.Append(nil), KindAssign, DecodeAssign)
 	roundTrip(t, report, report.Append(nil), KindReport, DecodeReport)
