@@ -57,7 +57,7 @@ func TestParkingThatFallsBehindGoesOnIfJudgingIsSlowerStill(t *testing.T) {
 	forSeeds(t, "a tenth of the farm is left", func(sh *shape) { dearParking(sh); sh.parkingCost = 2 }, func(t *testing.T, r *rig) {
 		r.farm /= 10
 		r.run(8 * s)
-		if settled := r.measure(20 * s); settled.deadTime == 0 || settled.unjudged < 0.75*settled.built {
+		if settled := r.measure(20 * s); settled.deadTime == 0 || settled.unjudged < 0.75*settled.built || settled.dropped > 0.25*settled.built {
 			t.Errorf("of 20 s, %.1f were built and %.1f parked", settled.built, settled.unjudged)
 		}
 	})

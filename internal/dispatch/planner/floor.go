@@ -143,7 +143,15 @@ func (pl *Planner) gauges() gauges {
 // are built only at the lowest step. So the floor then waits for the beam's return. A successor may not know the rate yet.
 func (pl *Planner) onFloor() int {
 	if height := min(pl.floor.height, len(pl.ladder.levels)); height > 0 && (pl.rate > 0 || pl.ladder.inherited.Early) {
-		return losslessSteps + height - 1
+		return firstEarlyStep + height - 1
 	}
 	return 0
+}
+
+// onOrAboveFloor raises a step to the floor. Parking every event is left alone, since it costs the same at any level.
+func (pl *Planner) onOrAboveFloor(at int) int {
+	if at == parksAllStep {
+		return at
+	}
+	return max(at, pl.onFloor())
 }

@@ -95,8 +95,8 @@ func (l *ladder) learnFetched(s step, share float64, tooLarge bool) {
 	}
 }
 
-// losslessSteps is how many steps come before the first with early prescales.
-const losslessSteps = 3
+// These are the places of the last step that loses nothing, and of the first with early prescales.
+const parksAllStep, firstEarlyStep = 2, 3
 
 // stepsOf lists the steps that a menu's levels allow, from the one that loses least.
 func stepsOf(levels []wire.LevelCost) []step {
@@ -122,7 +122,7 @@ func (pl *Planner) adjusted(s step) step {
 // step is how the next slice is to be built.
 func (pl *Planner) step() step {
 	l := &pl.ladder
-	return pl.adjusted(l.steps[max(l.at, pl.onFloor())]) // a successor has a floor before it knows the menu
+	return pl.adjusted(l.steps[pl.onOrAboveFloor(l.at)]) // a successor has a floor before it knows the menu
 }
 
 // inherit takes the rung of a builder's last slice. Under overload, a new dispatcher that began
@@ -248,7 +248,9 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 	default:
 		l.at = pl.lowestStep(pl.needed(b), pl.mostOf(pl.openSteps(b)))
 	}
-	l.at = max(l.at, pl.onFloor())
+	if l.at = pl.onOrAboveFloor(l.at); l.steps[l.at].parking == parkAll && pl.carries(l.steps[parksAllStep]) > 0 {
+		l.at = parksAllStep // prescales save nothing on events that are not judged
+	}
 	pl.holdSpill(b, most)
 }
 
