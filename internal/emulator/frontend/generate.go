@@ -28,6 +28,10 @@ const (
 	// recent events took, or from an optimistic model if that gives more, as it does at a run's start.
 	shareTime                 = tick * 4 / 5
 	leastEventNs, leastByteNs = 100, 0.1
+
+	// Large packets cost a readout less. But a ring is freed by whole packets, so it must
+	// hold leastPacketsInRing of them before they grow beyond feeder.PacketBytes.
+	mostPacketBytes, leastPacketsInRing = 1 << 20, 64
 )
 
 // packet is consecutive events, and their room in the ring if they found any.
@@ -162,7 +166,8 @@ func (g *generator) write(r *run, events ids.Range) {
 		part(0)
 		others.Wait()
 	}
-	each(func(s *share, events ids.Range) { s.measure(r, events) })
+	packetBytes := uint32(min(max(g.RingBytes/leastPacketsInRing, feeder.PacketBytes), mostPacketBytes))
+	each(func(s *share, events ids.Range) { s.measure(r, events, packetBytes) })
 	for share := range n {
 		s := &g.shares[share]
 		ends := s.ends
@@ -180,13 +185,13 @@ func (g *generator) write(r *run, events ids.Range) {
 }
 
 // measure draws the events, and cuts them into packets.
-func (s *share) measure(r *run, events ids.Range) {
+func (s *share) measure(r *run, events ids.Range, packetBytes uint32) {
 	sizes := s.batch.Draw(r.source, r.schedule, events)
 	s.packets, s.ends = s.packets[:0], slices.Grow(s.ends[:0], len(sizes))[:len(sizes)]
 	for first, ends := events.First, s.ends; len(sizes) > 0; {
 		n, end := 0, uint32(0)
 		for _, size := range sizes[:min(len(sizes), feeder.PacketEvents)] {
-			if end += size; end > feeder.PacketBytes && n > 0 {
+			if end += size; end > packetBytes && n > 0 {
 				break
 			}
 			ends[n], n = end, n+1
