@@ -72,7 +72,7 @@ func TestAReadoutThatKeepsAnsweringNotYetLags(t *testing.T) {
 func TestLaggardsTakeTurnsIfOneReportCannotHoldThem(t *testing.T) {
 	f := &Fetcher{start: time.Now().Add(-time.Second)}
 	for i := range wire.MostLaggards + 10 {
-		s := &source{granted: []Request{{}}}
+		s := &source{granted: []Request{{job: &Job{}}}}
 		s.Index = i
 		f.sources = append(f.sources, s)
 	}

@@ -199,6 +199,9 @@ func (r *receiver) answered() {
 	r.chargeTrickle(&s.granted[0])
 	r.free(&s.granted[0])
 	s.lag.answered(r.ran(), s.granted[0].ranAt(), r.piece.Answer)
+	if r.window.asksAtOnce() {
+		s.granted[0].job.lastAnswer = r.ran()
+	}
 	s.granted = s.granted[1:]
 	s.oweFrom(time.Now())
 }

@@ -24,6 +24,10 @@ func (f *Fetcher) numberMachines() {
 // arrange orders the requests of the step that a job has begun.
 func (f *Fetcher) arrange(j *Job) {
 	requests, bytes := j.Take(), 0.0
+	if j.together = false; f.window.asksAtOnce() { // in the same order as other builders, so that one waking serves several
+		j.waiting = Queue[Request]{others: requests}
+		return
+	}
 	for i := range requests {
 		r := &requests[i]
 		bytes += float64(r.Events.Len()) * f.sources[r.Readout].bytesOf(r)

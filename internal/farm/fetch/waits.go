@@ -15,8 +15,14 @@ func (f *Fetcher) ran() time.Duration {
 	return now.Sub(f.start) - stood
 }
 
-// ranAt is the time of the grant by that clock.
-func (r *Request) ranAt() time.Duration { return r.at - r.stood }
+// ranAt is when the wait for the request began, by that clock. That is the time of its grant, unless all readouts were asked at
+// once. Most pieces then wait for the builder, so a readout is waited for only from when the job's other pieces stop coming.
+func (r *Request) ranAt() time.Duration {
+	if r.job.lastAnswer > 0 {
+		return max(r.at-r.stood, r.job.lastAnswer)
+	}
+	return r.at - r.stood
+}
 
 // waited is how long the request has held up its job, by that clock.
 func (r *Request) waited(now time.Duration) time.Duration {

@@ -3,6 +3,8 @@ package fetch
 import (
 	"math/bits"
 	"time"
+
+	"valmont.example/kestrel/internal/proto/timing"
 )
 
 const (
@@ -95,8 +97,17 @@ func (w *window) segmentBytes() int {
 // hasPort reports whether any readout is on another machine.
 func (w *window) hasPort() bool { return w.segment < loopbackSegment }
 
+// asksAtOnce reports whether many readouts share this node's machine. Waking them and waiting for them then costs more than
+// their bytes do, so the window holds a whole slice (journal/asking-all-readouts-at-once.md).
+func (w *window) asksAtOnce() bool {
+	return !w.hasPort() && w.links*timing.MessageBytes > timing.ModestSliceBytes
+}
+
 // wanted is the limit if the port never overflows.
 func (w *window) wanted() int {
+	if w.asksAtOnce() {
+		return w.links * timing.MessageBytes
+	}
 	if !w.hasPort() {
 		return mostBytes
 	}
