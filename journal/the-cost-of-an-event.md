@@ -71,6 +71,12 @@ With prescales acting early at level 1, about half of the events are wanted whol
 | A table of sizes ("Look a record's size up in a table"); AVX-512 in the loop that writes; prefetching 64 records ahead | 5.01; 4.93; 5.12, against 4.92 |
 | Prefetching to the second cache; the common collisions in order; only those | 4.85; 5.00; 5.26, against 4.94 |
 
+## Other fills
+
+Each of these is one fill on 16 cores. `reference.yaml`, shortened and without its faults, passed at 60,000 events/s before and after. Its generator cost 0.12 CPU-s/GB both times, and its readouts 0.13 and 0.12, so large records gain nothing that showed.
+
+On the half site at 60,000 events/s, 40 readouts were killed for 300 ms in the middle of a block, and then the dispatcher. No event was dead or incomplete, and the audit was clean. But the worst residence was 1,051 ms, over the limit of 1 s. The earlier program did not take that fill.
+
 ## What stands in the way
 
 - Nearly three fifths of a generator is the writing that the workload demands, which is within a fifth of its floor.
