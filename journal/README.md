@@ -199,6 +199,15 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [where-the-time-goes-on-one-machine.md](where-the-time-goes-on-one-machine.md): The same on one machine, and what stands in the way of a higher rate.
 - [twice-the-rate.md](twice-the-rate.md): Twice the rate, from 480 sources.
 - [what-parking-costs.md](what-parking-costs.md): What parking costs a short farm.
+- [a-backlog-on-a-former-holder.md](a-backlog-on-a-former-holder.md): A backlog on a former holder.
+- [a-floor-under-the-ladder.md](a-floor-under-the-ladder.md): A floor under the ladder.
+- [a-readouts-packets.md](a-readouts-packets.md): A readout's packets.
+- [asking-all-readouts-at-once.md](asking-all-readouts-at-once.md): What a full machine waits for, and asking all readouts at once.
+- [taking-grants-back.md](taking-grants-back.md): Taking slices and their grants back.
+- [the-buffers-floor.md](the-buffers-floor.md): The buffer's floor.
+- [the-cost-of-an-event.md](the-cost-of-an-event.md): What an event costs 480 readouts and their generators.
+- [the-farms-share.md](the-farms-share.md): The farm's and the stores' share of the cost.
+- [whose-tail.md](whose-tail.md): How much of the tail is Kestrel's own?
 
 ## Bugs
 
@@ -529,3 +538,18 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [who-has-a-say-in-a-fill.md](bugs/who-has-a-say-in-a-fill.md): Masked, outvoted and late readouts decided for the whole site.
 - [wide-menus-outgrow-commits-and-requests.md](bugs/wide-menus-outgrow-commits-and-requests.md): Wide menus outgrew commits and requests.
 - [wrong-rates-from-a-recorded-sample.md](bugs/wrong-rates-from-a-recorded-sample.md): `menu try` gave wrong rates on recorded events.
+- [a-backlog-was-poured-into-the-buffer.md](bugs/a-backlog-was-poured-into-the-buffer.md): A spilled backlog was poured into the buffer (Y4).
+- [a-former-holder-revived-an-ended-fill.md](bugs/a-former-holder-revived-an-ended-fill.md): A former holder revived an ended fill.
+- [a-gap-reset-the-buffers-prescales.md](bugs/a-gap-reset-the-buffers-prescales.md): A gap in the beam reset the buffer's prescales (Y3).
+- [a-half-open-feeder-kept-a-place.md](bugs/a-half-open-feeder-kept-a-place.md): A half-open feeder kept a place.
+- [a-move-was-tried-on-the-first-blocks-only.md](bugs/a-move-was-tried-on-the-first-blocks-only.md): A move was tried on the first blocks only (M4).
+- [a-narrow-port-had-dead-time-again-and-again.md](bugs/a-narrow-port-had-dead-time-again-and-again.md): A narrow readout port had dead time again and again (Y2).
+- [a-noisy-board-kept-the-ladder-down.md](bugs/a-noisy-board-kept-the-ladder-down.md): A noisy board kept the ladder down (Y2).
+- [a-small-spill-overflowed.md](bugs/a-small-spill-overflowed.md): A small spill overflowed before the ladder was climbed (Y2).
+- [an-old-folder-kept-its-proof.md](bugs/an-old-folder-kept-its-proof.md): An old folder kept its proof (M13).
+- [an-outvoted-readout-held-up-the-next-fill.md](bugs/an-outvoted-readout-held-up-the-next-fill.md): An outvoted readout held up the next fill.
+- [nobody-fetched-a-former-holders-backlog.md](bugs/nobody-fetched-a-former-holders-backlog.md): Nobody fetched a former holder's backlog.
+- [the-alarm-missed-a-stuck-board-on-a-wide-farm.md](bugs/the-alarm-missed-a-stuck-board-on-a-wide-farm.md): The alarm missed a stuck board on a wide farm (M8).
+- [the-buffer-ran-full-behind-stage-one.md](bugs/the-buffer-ran-full-behind-stage-one.md): The buffer ran full although early prescales would have held it (Y3).
+- [the-guards-trusted-an-old-or-unknown-load.md](bugs/the-guards-trusted-an-old-or-unknown-load.md): The guards trusted an old or unknown load, and `node absent` took a backlog.
+- [the-prescales-mark-ignored-packing.md](bugs/the-prescales-mark-ignored-packing.md): The prescales' mark ignored packing (Y4).
