@@ -119,6 +119,9 @@ type Dispatcher struct {
 	newsSince time.Duration // when the sets first grew past release
 	news      bool
 	urgent    bool // dead time has been named since the readouts were last called
+	// pressing means that a successor has released old events since pressedAt. The next grants may be a whole mark away.
+	pressing  bool
+	pressedAt time.Duration
 
 	// DeferBacklog leaves the spilled events from the ID DeferFrom on where they are for now.
 	DeferBacklog bool

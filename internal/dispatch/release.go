@@ -22,6 +22,7 @@ func (d *Dispatcher) Release(now time.Duration, durable ids.Set) {
 		if d.released.Covers(r) {
 			continue
 		}
+		d.pressing = d.pressing || d.planner.Inherited() > 0 && now-d.beam.timeOf(r.First) > d.timing.Park*3/4
 		d.released.Add(r)
 		d.givenUp.Remove(r)
 		d.dequeue(r)
@@ -69,9 +70,12 @@ func longest(s ids.Set, ranges int) ids.Set {
 	return s
 }
 
-// ReleaseOverdue reports, once, that releases have found no grants to ride on, or that dead time is new,
-// so that the caller must send Released and GivenUp to the readouts itself.
+// ReleaseOverdue reports, once, that releases have found no grants to ride on, that dead time is new, or that they free
+// what a change of dispatcher has held up. The caller must then send Released and GivenUp to the readouts itself.
 func (d *Dispatcher) ReleaseOverdue(now time.Duration) bool {
+	if d.pressing && now-d.pressedAt > d.timing.Gather/3 {
+		d.pressing, d.pressedAt, d.urgent = false, now, true
+	}
 	if !d.urgent && (!d.news || now-d.newsSince < 2*d.timing.Gather) {
 		return false
 	}
