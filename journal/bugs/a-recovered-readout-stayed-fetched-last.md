@@ -1,15 +1,13 @@
-# A recovered readout stayed fetched last (H9)
+# A recovered readout stayed fetched last
 
-**Found by** [the fills on a large site](../twice-the-rate.md), where it lasted for tens of seconds.
+**Found** in [the brief's test on many machines](../where-the-time-goes.md). The set of boards that were fetched last only grew, from 8 to 44, and 79 to 85% of the events were partly built.
 
-**Cause.** The probe compares whole slices' waits with the least wait that other slices have ever had in a round. That figure could only fall. Once the network's delay had grown by more than the 31 ms that the probe tolerates, probes failed however fast the readout was.
+**Cause.** One probe tested all those machines together. It failed while any of them was slow, and began again whenever any other machine held the builders up. Its rounds also ended after half a second, when on such a site only the slices that had met no queue were back, so a machine that was still slow could pass.
 
-**Fix.** When even the shortest probe fails, the next round has no whole slices, and measures the usual wait afresh.
+**Fix.** Each machine has its own probe, whose slices still fetch the others last. A round waits for three quarters of its slices. The first stretch is longer where calm slices are slow.
 
-**Test.** `TestARecoveredReadoutIsNotHeldToTheWaitsOfAQuieterNetwork`. In the dispatcher's model, the readout was still fetched last after 30 s, and is now taken back after 6.6 s.
+A first version ignored the other machines altogether. A slow one then passed while another throttled the site, and that caused dead time. Such a round is now repeated.
 
-**Wrong guess.** Scatter alone does not do it. With random delays at every machine, of 10 to 55 ms in the mean, the old probe never took over 5.2 s.
+**Test.** `TestStarvedMachines/one_recovers_while_another_stays_slow` in `internal/harness/sitemodel`.
 
-**Cost.** A readout that fails the shortest probe is tried one round later.
-
-**Not shown.** No large site was available, so this may not be the only cause there.
+**Cost.** Slices of one moment now differ in which boards they fetch last. [Under continual stalls](../riding-out-a-stall.md) most events are still partly built.
