@@ -32,11 +32,13 @@ One core writes 256 bytes past the cache in 13.5 ns, and reads a scattered line 
 | **Collisions are picked eight at a time** with AVX-512, and times are added in fixed point. Other processors pick as before | Picking fell from 7 to 3 ns. With the fence, generators: 7.31 to 6.07; 6.53 to 5.40; 8.59 to 7.16 |
 | **Offsets are checked four at a time** | Readouts: 10.07 to between 9.72 and 9.94, which is within the noise. In the profile, from 2.8% to 1.3% |
 | **And subtracted four at a time** | Readouts: 8.52 to 8.22 |
-| **Most readouts sync their journals once a second** | Readouts: 8.99 to 8.84, and 117 to 108 switches a second. The disk gets 510 syncs a second in place of 960, by count |
+| Taken back: most readouts sync their journals once a second | Readouts: 8.99 to 8.84, and 117 to 108 switches a second. The disk gets 510 syncs a second in place of 960, by count |
 | **The generator's packets grow to 1 MiB** in a ring of 64 MiB or more | Readouts: 9.94 to 9.56; 10.84 to 10.54 |
 | All of those but the last | Readouts: 9.66 to 9.13; 11.24 to 10.69 |
 
 ### The journal
+
+**This change, `2293e276`, was taken back.** It saved under 2% of a readout, and under 0.5% of the site. But it made the safety of a power cut rest on the first 32 readouts, which may be masked or away, and a dispatcher of the last release would have assumed the shorter time. The simulation has no site that large, so nothing tested it. It was as follows.
 
 A readout must save each block's boundary at once, since a restart infers from the boundaries what it may have told a dispatcher. The save in the middle of a block only shortens the time for which releases are forgotten. All readouts save the same releases, and one that recalls a result is enough to prevent a lesser verdict. So only the first 32 still make that save, and so does any readout with a feeder on TCP.
 

@@ -6,14 +6,10 @@ package host
 import (
 	"math"
 	"time"
-
-	"valmont.example/kestrel/internal/proto/timing"
 )
 
-// unsavedFor is the most beam time by which the journal of any of so many readouts is behind, on a sound disk.
-func unsavedFor(readouts int) time.Duration {
-	return timing.JournalPeriod(readouts-1) + 250*time.Millisecond
-}
+// unsavedFor is the most beam time by which a readout's journal on a sound disk is behind.
+const unsavedFor = 750 * time.Millisecond
 
 // leastRecalled is the lowest mark at which a readout has resumed the fill. It is 0 if some readout has not restarted.
 func (t *tracker) leastRecalled() uint64 {
@@ -37,6 +33,6 @@ func (s *session) doubtForgotten() {
 	}
 	if s.recalled > 0 && v.BeamNs > 0 {
 		perS := max(s.fill.rate.perS, float64(v.NextID-v.Boundaries[0])/time.Duration(v.BeamNs).Seconds())
-		s.dispatcher.DoubtLossesBelow(s.recalled + uint64(perS*unsavedFor(len(s.fill.readouts)).Seconds()))
+		s.dispatcher.DoubtLossesBelow(s.recalled + uint64(perS*unsavedFor.Seconds()))
 	}
 }

@@ -8,16 +8,15 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/disk"
 )
 
 const (
-	// A mark or release waits to be saved for at most timing.JournalPeriod and boundaryGrace. A block boundary, or the run's
-	// end, is saved at once. The grace lets a boundary that is a whole number of periods after the last come before the timer.
-	boundaryGrace = 20 * time.Millisecond
+	// A mark or release waits to be saved for at most journalPeriod and boundaryGrace. A block boundary, or the run's end,
+	// is saved at once. The grace lets a boundary that is a whole number of periods after the last come before the timer.
+	journalPeriod, boundaryGrace = 500 * time.Millisecond, 20 * time.Millisecond
 	// journalStepBytes is how much the file grows by. Syncing an entry that overwrites zeros needs no change to the file
 	// system's own records, and so half of the disk's operations.
 	journalStepBytes = 8 * disk.BlockBytes
@@ -43,9 +42,9 @@ type journal struct {
 func (buf *Buffer) journalLoop(ctx context.Context) {
 	j := journal{disk: buf.config.Disk, dir: buf.dir, fill: buf.config.Fill, readout: buf.config.Readout}
 	defer j.close()
-	clock, period := buf.config.Clock, timing.JournalPeriod(buf.config.Readout)
+	clock := buf.config.Clock
 	for began, open := clock.Now(), true; open; {
-		open = clock.Wait(ctx, period+boundaryGrace-clock.Now().Sub(began), buf.wakeJournal)
+		open = clock.Wait(ctx, journalPeriod+boundaryGrace-clock.Now().Sub(began), buf.wakeJournal)
 		began = clock.Now()
 		buf.mu.Lock()
 		// Boundaries are only ever appended to, so they can be shared.

@@ -42,19 +42,10 @@ func TestMostSavesLeaveTheJournalsSizeAloneAndAllOutliveAPowerCut(t *testing.T) 
 }
 
 func TestTheJournalIsSyncedTwiceInABlockWhoseBoundaryIsALittleLate(t *testing.T) {
-	checkSyncsInTenBlocks(t, 31, 20)
-}
-
-func TestMostReadoutsOfALargeSiteSyncOnlyAtEachBoundary(t *testing.T) {
-	checkSyncsInTenBlocks(t, 32, 10)
-}
-
-func checkSyncsInTenBlocks(t *testing.T, readout int, want int64) {
-	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		var syncs atomic.Int64
 		memory := disktest.New()
-		r := newRig(t, 4<<20, func(c *Config) { c.Disk, c.SpillBytes, c.Readout = memory, 0, readout })
+		r := newRig(t, 4<<20, func(c *Config) { c.Disk, c.SpillBytes = memory, 0 })
 		synctest.Wait()
 		memory.SetHook(func(op disktest.Op) error {
 			if op == disktest.Sync {
@@ -67,7 +58,7 @@ func checkSyncsInTenBlocks(t *testing.T, readout int, want int64) {
 			r.beam(time.Second)
 			r.Release(set(0, r.next))
 		}
-		if synctest.Wait(); syncs.Load() != want {
+		if synctest.Wait(); syncs.Load() != 20 {
 			t.Errorf("it was synced %d times in 10 blocks", syncs.Load())
 		}
 	})

@@ -13,13 +13,12 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/proto/timing"
 )
 
 const (
 	// witnessPatience is how long a disk that hangs or fails may hold back what feeders are told, since they keep their
-	// events meanwhile. It is long enough for the first readouts to have recorded the result, and one witness is enough.
-	witnessPatience = timing.LeastJournalPeriod + 250*time.Millisecond
+	// events meanwhile. It is long enough for every other readout to have recorded the result, and one witness is enough.
+	witnessPatience = journalPeriod + 250*time.Millisecond
 	// rewindPatience is how long a journal that hangs may keep a fill from going on after Rewind.
 	rewindPatience = 5 * time.Second
 	// releasesMergedWithin bounds the releases that wait for a sick disk, by counting those that are so close as one.

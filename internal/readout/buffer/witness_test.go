@@ -8,7 +8,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
@@ -50,7 +49,7 @@ func TestADiskThatFailsOrHangsHoldsUpNeitherMemoryNorFeeders(t *testing.T) {
 			if _, err := r.tryRead(t.Context(), span(0, 1), nil); r.usedBytes() > 0 || !errors.Is(err, ErrReleased) {
 				t.Errorf("%d bytes are in use, and a read gives %v", r.usedBytes(), err)
 			}
-			time.Sleep(timing.LeastJournalPeriod + witnessPatience)
+			time.Sleep(journalPeriod + witnessPatience)
 			if r.ReleasedBelow() != r.next {
 				t.Errorf("with a disk that hangs: %v, feeders are told %d, want %d", hangs, r.ReleasedBelow(), r.next)
 			}
