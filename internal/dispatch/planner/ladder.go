@@ -351,7 +351,7 @@ func (pl *Planner) lowestStep(needed, most float64) int {
 		if i < l.at {
 			margin = 1 + tolerance
 		}
-		if carried := pl.carries(s); i >= pl.onFloor() && carried > 0 && carried >= min(needed*margin, most*(1-sameCapacity)) {
+		if carried := pl.carries(s); i >= pl.onFloor() && pl.pays(s) && carried > 0 && carried >= min(needed*margin, most*(1-sameCapacity)) {
 			return i
 		}
 	}

@@ -26,3 +26,11 @@ func (pl *Planner) building() float64 { return pl.inFlight.events - pl.writingEv
 func (pl *Planner) buildingWindow() float64 {
 	return max(pl.capacity.eventsPerS(), pl.catchUpRate()) * (pl.timing.Park/2 + pl.delay()).Seconds()
 }
+
+// pays reports whether a step can relieve the site. Scattered events cost a readout's processor several times what whole
+// ranges do, so on such a site two steps gain only if they leave out most of the bytes.
+func (pl *Planner) pays(s step) bool {
+	const mostFetched = 0.4
+	levels := pl.ladder.levels
+	return !s.early || s.level == len(levels)-1 || !pl.onlyLacksProcessors() || levels[s.level].Fetched <= mostFetched
+}

@@ -45,7 +45,8 @@ func (pl *Planner) retrying(now time.Duration, b backlog, lowest float64) bool {
 	}
 	due := now >= r.next && (r.measured == 0 || lowest < doubtedBelow*r.measured)
 	// Where all nodes share the same processors, two steps mostly move work about, so the estimate is worth little.
-	shared := pl.sharesFullProcessors() && b.reach < pausedBacklog*b.room
+	// With hundreds of readouts it also follows the results down while cores are idle.
+	shared := (pl.sharesFullProcessors() || pl.onlyLacksProcessors()) && b.reach < pausedBacklog*b.room
 	safe := c.eventsPerS() > pl.rate*(1-tolerance) && b.reach < allowedBacklog*b.room
 	if wanted := shared || due && !pl.explained(); !wanted || !safe || now < r.ended+t.Park {
 		return false
