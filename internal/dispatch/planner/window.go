@@ -25,7 +25,9 @@ const sharedBusyAbove = 0.6
 func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 	c, f, longest := &pl.capacity, &pl.flow, pl.timing.Park
 	if pl.onlyLacksProcessors() {
-		return pl.flying < leastInFlight || pl.building() < pl.buildingWindow() && pl.inFlight.events < mostWindows*pl.buildingWindow()
+		// A successor that gave out its whole backlog at once would make the oldest slices share the cores with all the rest.
+		paced := pl.catchUp.on() && pl.catchUp.begun && now < pl.catchUp.next
+		return pl.flying < leastInFlight || !paced && pl.building() < pl.buildingWindow() && pl.inFlight.events < mostWindows*pl.buildingWindow()
 	}
 	if pl.catchUpWaits(now) {
 		return false

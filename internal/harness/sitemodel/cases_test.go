@@ -40,6 +40,7 @@ func TestTheDispatcherFails(t *testing.T) {
 	judge(t, []trial{
 		{name: "killed", Fill: fill(ports(45_000), 8*s, killed), seeds: 3, want: []limit{dead(0), residence(450 * ms), nothingShed, takeovers(1)}},
 		{name: "hung", Fill: fill(ports(45_000), 9*s, hung), seeds: 3, want: []limit{dead(0), residence(650 * ms), nothingShed, takeovers(1)}},
+		{name: "hung at 95% of the top rate", Fill: fill(fanIn(62_000), 6*s, hung), seeds: 6, want: []limit{residence(650 * ms), nothingShed, takeovers(1)}},
 		{name: "killed in production", Fill: briefFill(Fault{s, Kill(Dispatcher, ForGood)}), seeds: 1, want: []limit{residence(500 * ms), nothingShed}},
 		{name: "hung in production", Fill: briefFill(Fault{s, Pause(Dispatcher, ForGood)}), seeds: 1, want: []limit{residence(650 * ms), nothingShed}},
 	})
