@@ -91,7 +91,7 @@ class Fill:
 
 
 def sheds(plan: Slice) -> bool:
-    return plan["step"] > 0 or plan.get("boards_last", 0) > 0
+    return any(plan.get(key) for key in ("step", "floor", "boards_last"))
 
 
 def around(at: int, before_s: float, after_s: float) -> slice:
