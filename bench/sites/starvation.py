@@ -8,12 +8,11 @@ its host allows empties. The longest queue, plus the time of a slice on sound ma
 What a host would have allowed is not known, so there are two estimates:
 
   as measured   a machine that waits for its host for over half of its processors' time can have only what it got
-  at best       all of a machine's processors run, each for the share of the time that its running ones did
+  by share      each of a machine's processors can run for the share of the time that its running ones did
 
-The first is too high if a machine asked for less than it could have had, as it does once its boards are shed.
+Neither is a proof. Both are too high if a machine asked for less than it could have had, as it does once its boards are shed.
 """
 import argparse
-from bisect import bisect
 from collections.abc import Callable, Iterable
 from itertools import groupby, pairwise
 from pathlib import Path
@@ -27,7 +26,7 @@ Series = list[float]  # a value for each moment of the fill
 Allowed = Callable[[float, float, int], float]  # cores, from those that were busy, those that were stolen, and all
 ESTIMATES: dict[str, Allowed] = {
     "as measured": lambda busy, stolen, cores: busy if stolen > cores / 2 else cores - stolen,
-    "at best": lambda busy, stolen, cores: cores * busy / (busy + stolen) if stolen else cores,
+    "by share": lambda busy, stolen, cores: cores * busy / (busy + stolen) if stolen else cores,
 }
 BEHIND_MS = 100  # a machine with a longer queue is starved
 CAUSE_S, RECOVERY_S, TAKEOVER_S = 1, 3, 3  # how long a starved machine explains a spell's start, and its lasting; how long a takeover matters
@@ -67,13 +66,13 @@ class Fill:
         return [max(queues) for queues in zip(*(self.queue_ms(m, allowed) for m in self.readouts))]
 
     def ages_ms(self) -> list[list[float]]:
-        """The ages at which slices ended, for each moment. One whose events another builder had finished does not count."""
+        """The ages at which slices ended, for each moment. One whose events other builders had finished does not count."""
         ages: list[list[float]] = [[] for _ in range(self.moments)]
-        done: list[tuple[float, float]] = []
+        done = bytearray(int(max(s["first"] + s["events"] for s in self.slices)))
         for s in self.slices:
-            at = bisect(done, (s["first"], float("inf")))
-            if at == 0 or done[at - 1][1] < s["first"] + s["events"]:
-                done.insert(at, (s["first"], s["first"] + s["events"]))
+            events = slice(int(s["first"]), int(s["first"] + s["events"]))
+            if not all(done[events]):
+                done[events] = b"\1" * int(s["events"])
                 ages[min(self.moment(s["time"]), self.moments - 1)].append(s["age_ms"] + worked_ms(s))
         return ages
 
