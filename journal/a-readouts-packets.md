@@ -40,6 +40,8 @@ A link through a port is [throttled](one-grant-for-a-part.md), and its kernel st
 
 **A link's share of the window is now at least ten packets,** which TCP sends in one round trip after a pause. On the full site it was 262 KB, so a hot board's piece of 550 KB took three round trips, or two if it was packed. On Ethernet nothing changes. The small site had a share of 418 KB already, and there the change took a hot piece from 1.6 round trips to 1.4. The rest are trains of busy events.
 
+On [the whole site](whose-tail.md#where-the-time-goes), a readout machine's network took 0.57 of a core against the last release's 0.66. That is for all the changes since, and one fill of the old program.
+
 ## Wrong guesses, and what was not tried
 
 - The first count ran over a veth pair, with no delay. It showed the split packets of loopback, which a network with a round trip does not have.

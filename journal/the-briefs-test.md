@@ -10,7 +10,7 @@ One machine cannot answer this. It carries under half of that rate, and it has n
 
 **No.** None of the 13 fills of the whole site with a new program passed, at rates from 60,000 to 200,000 events/s, so five in a row were not tried, and nor was packet loss. A quarter of the site passed at 200,000 and at 300,000. This page has the first six fills, and [where the time goes](where-the-time-goes.md) has the other seven, with the measured limit.
 
-The main cause is that the hosts of these virtual machines starve some readout for seconds in every fill, and no design can build whole events meanwhile. The planner also shed when it need not, and [most of that has been mended](a-limit-that-confirms-itself.md) since.
+The main cause is that the hosts of these virtual machines starve some readout for seconds in every fill, and no design can build whole events meanwhile. The planner also shed when it need not, and [most of that has been mended](a-limit-that-confirms-itself.md) since. [Four later fills](whose-tail.md) failed too, but had no dead time.
 
 ## The rule for placing the nodes
 

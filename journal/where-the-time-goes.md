@@ -4,7 +4,7 @@
 
 [The brief's test](the-briefs-test.md) fails, with slices of 300 to 450 ms and a worst residence of about 2 s. Which phase of a slice takes that time, how far is it from what the machines could do, and why are the last readouts last?
 
-One machine cannot answer this, because it has no network and no machines of different speeds. A quarter of the site did not foretell the whole, so the smallest cluster that answers it is the whole: 250 machines of four cores, placed by [the first rule](the-briefs-test.md#the-rule-for-placing-the-nodes). It is measured before any change is chosen, and again after the changes.
+One machine cannot answer this, because it has no network and no machines of different speeds. A quarter of the site did not foretell the whole, so the smallest cluster that answers it is the whole: 250 machines of four cores, placed by [the first rule](the-briefs-test.md#the-rule-for-placing-the-nodes). It is measured before any change is chosen, and again after the changes. [The newest table](whose-tail.md#where-the-time-goes) is on a page of its own.
 
 ## The first table
 
