@@ -62,7 +62,7 @@ With prescales acting early at level 1, about half of the events are wanted whol
 
 | Idea | Result |
 |---|---|
-| **A mark for 16,384 events,** not 8,192 | In one fill at 160,000, readouts and generators took 0.73 of the farm's time, against 0.86 and 0.84. That is the largest gain found. But the median residence rose from 140 to 209 ms, and the worst from 240 to 341. Only the whole site with faults can decide it |
+| **A mark for 16,384 events,** not 8,192 | In one fill at 160,000, readouts and generators took 0.73 of the farm's time, against 0.86 and 0.84. That is the largest gain found. But the median residence rose from 140 to 209 ms, and the worst from 240 to 341. The whole site with faults [decided for it](where-the-time-goes-on-one-machine.md) |
 | All attempts ask the readouts in one order, with a window of 48 MiB on loopback | 0.83 and 0.82 against 0.86 and 0.84, with 106 switches and not 132. It was passed on with the order of grants |
 | Waits that ride on marks set no Go timer ("Set no timer for a wait that rides on a readout's marks") | 9.06 to 8.99, and two switches of 119. We had guessed that their dead timers made a tenth |
 | Huge pages for a readout's heap, by `MADV_COLLAPSE` | 12.08 to 11.57, for 3 MB a process. Go's scavenger splits them again, so it would have to be repeated |

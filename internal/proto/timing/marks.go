@@ -4,7 +4,7 @@ import "time"
 
 // MarkEvents is the most events that a feeder should leave unmarked, if they come quicker than MarkEvery. Sending that
 // many costs a readout far more than the mark does.
-const MarkEvents = 8192
+const MarkEvents = 16384
 
 // UnsafeTime is the most beam time whose events a feeder may hold only in its own process, and so lose if it crashes.
 const UnsafeTime = 4 * time.Millisecond
