@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -62,15 +61,11 @@ func LoadState(dir string) (follower.State, error) {
 
 // EncodeState gives the bytes of a state file.
 func EncodeState(state follower.State) ([]byte, error) {
-	rest, err := json.Marshal(struct {
-		Orders struct{} `json:"orders,omitzero"` // hides the state's
+	text, err := json.Marshal(struct {
+		Orders json.RawMessage `json:"orders"` // in place of the state's, so that unknown fields are kept
 		follower.State
-	}{State: state})
-	if err != nil {
-		return nil, err
-	}
-	// The orders' own text keeps unknown fields. It is nearly all of the file, and the encoder would scan it once more.
-	return withHead(stateHead, slices.Concat([]byte(`{"orders":`), state.Orders.Text(), []byte(","), rest[1:])), nil
+	}{state.Orders.Text(), state})
+	return withHead(stateHead, text), err
 }
 
 // saveState replaces the state file in one synced step, and then shelves the menus of its orders.
