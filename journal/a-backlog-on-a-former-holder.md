@@ -43,6 +43,17 @@ Each case ran on three readouts. Unless it says otherwise, the feeders used TCP,
 
 **A wrong pass.** The first runs of the fix passed without using it. The move was now so early that the feeder's ring still had every event. The alarm's absence gave that away, and the script now has larger events.
 
+## What the tester found
+
+The table above is of `616b01b1`, which also moved the place at once. The tester of this change found two losses in that, both with rings and a cabled spare.
+
+| Case | Not whole: before the change; with it | Cause | Fix |
+|---|---|---|---|
+| The holder's process restarts in 4 s | 0; 1,952 of 9,500 | Only the holder can read its ring, and a machine without the place takes no marks | The wait of up to 10 s is back, and the relay follows it |
+| The spare's feeder guesses the boundaries that it missed, as the libraries do | 0; 4,372 | The new holder looked for lacking IDs only from its own first boundary on | It looks from ID 0 on |
+
+So a holder that reboots again costs the beam of that wait, unless the feeder can send it again, but no longer its backlog. If a fill's IDs begin above 0, `backlog_elsewhere` may stay raised for IDs that never were, for as long as the former holder is away in that fill. `TestAHolderWithABacklogKeepsItsPlaceThroughARestart` and `TestAHolderWhoseFeederGuessedTheFillsStartLacksWhatCameBefore` show the two bugs.
+
 ## What it costs
 
 - If the holder is dead for good, the backlog's blocks stay open for up to `write_off_after`, where they closed as damaged at once. The backlog takes room in the other spills meanwhile. A stop returns only after 30 s.

@@ -66,4 +66,4 @@ The rule holds for more than 80 readouts that are all on the builder's own machi
 
 ## What was thought to be control's change of leader
 
-The slowest slices had often come two seconds after control's leader was killed. A profile by the second showed that the run's stop falls in the same seconds, and costs more. At 40,000 events/s on a Xeon, the new leader cost the readouts 0.6 s of processor time, and the stop's orders 1.5 s. Of that, 0.36 s went to encoding their state, and 0.2 s of it to scanning the orders' text once more. That scan is gone. Its effect on residence was too small to measure.
+The slowest slices had often come two seconds after control's leader was killed. A profile by the second showed that the run's stop falls in the same seconds, and costs more. At 40,000 events/s on a Xeon, the new leader cost the readouts 0.6 s of processor time, and the stop's orders 1.5 s. Of that, 0.36 s went to encoding their state, and 0.2 s of it to scanning the orders' text once more. Splicing the text in by hand removed that scan, but its effect on residence was too small to measure, and it hid the file's layout from the test of formats. It was taken back (`ab2ffaab`).

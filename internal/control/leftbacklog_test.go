@@ -35,11 +35,26 @@ func (d *door) miss(spare *nodeapi.Heartbeat) string {
 	return d.knock(2*time.Second, dispatcher, spare)
 }
 
+func TestAHolderWithABacklogKeepsItsPlaceThroughARestart(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		old.Backlog, old.Fed = time.Hour, true
+		d.knock(2*time.Second, old, spare)
+		for range 2 {
+			if at := d.miss(spare); at == "spare" {
+				t.Error("the place moved, so nobody reads what the boards have written to the holder's rings")
+			}
+		}
+	})
+}
+
 func TestAHolderThatRebootsBesideASpareIsAskedForItsBacklog(t *testing.T) {
 	for backlog, asked := range map[time.Duration]bool{time.Hour: true, 100 * time.Millisecond: false} {
 		inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
 			old.Backlog, old.Fed = backlog, true
 			d.knock(2*time.Second, old, spare)
+			if asked {
+				d.knock(longestWaitForBacklog, spare)
+			}
 			at, left := d.miss(spare), d.lg.Orders().LeftBacklogFor(spare.Node)
 			if at != "spare" || (left != nil) != asked {
 				t.Errorf("with a backlog of %v, the readout is at %s, and has left %+v", backlog, at, left)
@@ -71,6 +86,7 @@ func TestAPlaceThatFollowsARestartedFeederLeavesAShortBacklogOnRecord(t *testing
 	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
 		old.Backlog = time.Hour
 		d.knock(2*time.Second, old, spare)
+		d.knock(longestWaitForBacklog, spare)
 		d.miss(spare)
 		spare.Backlog, spare.Fed, old.Fed = d.site.ReadoutBuffer*2/5, false, true
 		at := d.knock(time.Second, spare, old)
@@ -111,5 +127,19 @@ func TestOpenBugAHolderThatRebootsBesideASpareLosesTheBacklogOfAnEndedFill(t *te
 		d.lg.Heard(old, d.now)
 		lost := d.knock(time.Minute, spare) == "spare" && d.lg.Orders().LeftBacklogFor(spare.Node) == nil
 		openbug.Expect(t, lost, "a new holder fetches only an open fill's backlog from the former one")
+	})
+}
+
+func TestANewLeaderThatHearsNoReadoutWaitsForTheHolderOfAnOpenFill(t *testing.T) {
+	c := newCluster(t)
+	c.startRun()
+	running, began := c.servers[2].leader.Load(), time.Now()
+	l := &leader{site: running.site, roster: newRoster(len(c.site.Nodes), began)}
+	running.apply(func(lg *ledger.Ledger, _ time.Time) {
+		for wait, leaves := range map[time.Duration]bool{longestWaitForBacklog - time.Second: false, longestWaitForBacklog: true} {
+			if err := l.checkLeaving(lg, c.site.Nodes[0], false, began.Add(l.roster.LateAfter+wait)); (err == nil) != leaves {
+				t.Errorf("once the holder is %v late: %v", wait, err)
+			}
+		}
 	})
 }

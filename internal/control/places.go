@@ -171,12 +171,12 @@ const longestWaitForBacklog = 10 * time.Second
 // holder at once. But nothing would send a running holder's events again, so that one must have none.
 //
 // After any other move, the new holder fetches what it lacks from the old one (noteLeftBacklog). Even so, a running holder keeps
-// the place until its backlog is short, so that no fill needs both machines for long. If a silent holder's backlog could not be
-// fetched, that holder is waited for until the wait has lasted as long as the beam that the move would lose.
+// the place until its backlog is short, so that no fill needs both machines for long. A silent holder may be restarting, and
+// only it can read what its boards write meanwhile. So it is waited for as long as its backlog is, up to longestWaitForBacklog.
 func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, now time.Time) error {
 	holder, buffer := l.roster.pulses([]ledger.Member{{Node: at}})[0], l.site.ReadoutBuffer
 	if l.roster.Late(holder, now) {
-		if byPerson || canLeaveBacklog(lg) && len(lg.Orders().Late) == 0 || now.Sub(cmp.Or(holder.At, l.roster.Began)) >= l.roster.LateAfter+l.waitForBacklog(lg, holder) {
+		if byPerson || now.Sub(cmp.Or(holder.At, l.roster.Began)) >= l.roster.LateAfter+l.waitForBacklog(lg, holder) {
 			return nil
 		}
 		return fmt.Errorf("%s at %s may have a backlog in its spill, and may be restarting; if it will not be back, give `kestrel node move`", at.Name(), at.DataAddr())

@@ -153,6 +153,18 @@ func TestAHolderFetchesWhatItLacksFromTheFormerHolder(t *testing.T) {
 	}
 }
 
+func TestAHolderWhoseFeederGuessedTheFillsStartLacksWhatCameBefore(t *testing.T) {
+	h := &handover{T: t}
+	own, err := buffer.Open(buffer.Config{Disk: disktest.New(), Fill: 1, Start: time.Now(), Block: time.Hour, Depth: time.Hour})
+	h.must(err)
+	defer func() { h.must(own.Close()) }()
+	h.must(own.Mark(0, 60, nil, nil)) // a feeder that joins late marks what it has missed with its own first ID
+	own.Release(ids.Of(ids.Range{End: 10}))
+	if lost := own.LostIn(1, everyID); !slices.Equal(lost, ids.Of(ids.Range{First: 10, End: 60})) {
+		t.Errorf("it would ask the former holder for %v", lost)
+	}
+}
+
 func TestTheWaitForAFormerHolderEnds(t *testing.T) {
 	for name, c := range map[string]struct {
 		writeOffAfter time.Duration

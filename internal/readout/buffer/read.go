@@ -90,6 +90,7 @@ func (buf *Buffer) ReadSet(ctx context.Context, events ids.Set, scratch *Scratch
 }
 
 // LostIn returns the IDs of r that have been marked in the first so many blocks, have never arrived, and are still wanted.
+// Those below the first boundary count too, since a feeder that joins late can only guess where the fill began.
 func (buf *Buffer) LostIn(blocks uint64, r ids.Range) ids.Set {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -97,7 +98,7 @@ func (buf *Buffer) LostIn(blocks uint64, r ids.Range) ids.Set {
 	if len(ix.Boundaries) == 0 {
 		return nil
 	}
-	marked := ids.Range{First: ix.Boundaries[0], End: ix.Head.NextID}
+	marked := ids.Range{End: ix.Head.NextID}
 	if blocks < uint64(len(ix.Boundaries)) {
 		marked.End = ix.Boundaries[blocks]
 	}
