@@ -52,6 +52,8 @@ The table above is of `616b01b1`, which also moved the place at once. The tester
 | The holder's process restarts in 4 s | 0; 1,952 of 9,500 | Only the holder can read its ring, and a machine without the place takes no marks | The wait of up to 10 s is back, and the relay follows it |
 | The spare's feeder guesses the boundaries that it missed, as the libraries do | 0; 4,372 | The new holder looked for lacking IDs only from its own first boundary on | It looks from ID 0 on |
 
+Both cases then lost nothing, in one run each. With a guessing feeder, a reboot of 14 s lost 3,097 events where it had lost 3,877, and one in which a TCP feeder restarted too lost 1,748 where it had lost 5,438. Those numbers fit the wait and the holder's memory, but the IDs were not checked.
+
 So a holder that reboots again costs the beam of that wait, unless the feeder can send it again, but no longer its backlog. If a fill's IDs begin above 0, `backlog_elsewhere` may stay raised for IDs that never were, for as long as the former holder is away in that fill. `TestAHolderWithABacklogKeepsItsPlaceThroughARestart` and `TestAHolderWhoseFeederGuessedTheFillsStartLacksWhatCameBefore` show the two bugs.
 
 ## What it costs
