@@ -32,7 +32,7 @@ They wait while the buffer, with the work in flight and 2 s of the live beam, wo
 | The fill and the work in flight | 529 | 0 |
 | Also 2 s of live beam, since stage two frees whole segments | 193 | 379 |
 | Also what was written in the last 0.4 s, which a builder's view of the other stores lacks | 0 in four runs | 0 in three runs, and 178 in one |
-| Also three protected events that a new dispatcher may not have met yet | 0 in one run | 0 in four runs |
+| Also three protected events that a new dispatcher may not have met yet | 0 in five runs | 0 in eight runs |
 
 The last cause took two tries. I first trusted the marks after a second's worth of results, but a rare protected stream can be absent from those too.
 
@@ -51,6 +51,8 @@ The floor does not know that the buffer is emptying, so it sheds until the reser
 | 120 s | 10 times | 55.1 | 55.2 | 2.4 s, 2.4 s |
 
 A lasting shortage of 600 s shed 240 s where it had shed 236.5, and held the buffer at 60% where it had reached 67%.
+
+On real processes, `full-buffer.yaml` at 4,000 events a second, with its buffer scaled to suit, shed 2,543 events where it had shed 2,509. That is one run of each. Stage two empties that buffer within two seconds. `outages.yaml` shed nothing.
 
 **Rejected on paper:** trying level 0 once the fill has fallen by a few points. That would save most of this cost. But stage two answers late, and the fill overshot by 7 points in the case of a busy farm. Each failed trial would take that much from the protected streams' room, which is the bug that the floor is there to end.
 
