@@ -14,7 +14,7 @@ That gives about 73% partly built, a median residence of 740 ms and 3 to 6% dead
 
 | Change | Case | Before | After |
 |---|---|---|---|
-| [Each machine has its own probe](bugs/a-recovered-readout-stayed-fetched-last.md) | One machine recovers while another stays slow | It stayed fetched last for as long as the other | Within 3 s in five seeds of six, and 3.3 s in the sixth |
+| [Each machine has its own probe](bugs/a-recovered-readout-stayed-fetched-last.md) | One machine recovers while another stays slow | Fetched last for 4.4 s more in one seed of three, and for 6.5 s when a third machine followed | Within 3 s in five seeds of six, and 3.3 s in the sixth. With the third machine, still about 4 s |
 | The same | Ten single stalls as measured: the longest shedding after a recovery | 2.1 s | 1.6 s |
 | [No prescale for a machine that every event needs](bugs/a-prescale-that-relieved-nothing.md), until the floor rises | It sends 0.7 of the beam for 2 s | 12% unexamined | None |
 | Both | Two or three stalls at any moment, ten seeds: partly built; unexamined; dead | 73%; 34%; 3.3% | 70%; 29%; **5.1%** |
@@ -22,6 +22,19 @@ That gives about 73% partly built, a median residence of 740 ms and 3 to 6% dead
 Single stalls had no dead time and no unexamined events in those ten seeds, before or after. Nothing was shed in the first 4 s of the brief's ramp, before or after.
 
 **Dead time under continual stalls did not fall.** The last row's rise is mostly from one seed, and variants that should make no difference gave anything from 4 to 8%.
+
+## On real processes
+
+One of 48 readouts had its port cut to 40% of its need for 3 s, five times in each fill, at 2,500 events/s on two cores. No fill had dead time. The readouts shared a machine, so this tests only the probe.
+
+| Program | Fetched last for so many seconds after each recovery | Worst residence, ms |
+|---|---|---|
+| Before | 1.8 to 2.7 | 722 |
+| After | 1.9 to 2.3 | 845 |
+| After, while other work crowded the machine | 1.8 to 3.0 | 1,305 |
+| The same | 1.9 to 2.8 | 1,705 |
+
+The last two failed the scenario's expectations, and left 1,453 and 549 events unexamined. The old program was not run on the crowded machine.
 
 ## What failed
 

@@ -22,7 +22,7 @@ These are the model's worst residences in ms with 480 readouts, as the mean and 
 | A pace of 1.2, not kept | 533; 597 | 615; 952 |
 | The host's own builder ranks lower, not kept | 522; 538 | 654; 747 |
 
-REAL
+On real processes, 480 readouts took 66,000 events/s on 16 cores through three hangs. The worst residence was 640 ms without the two changes and 497 with them, in one fill each. Two more pairs met a crowded machine and show nothing: they had 4,104 and 7,101 ms without, and 3,696 and 1,673 with. One fill with the changes built no slice at all, and its output was lost.
 
 A shorter silence was not tried.
 
