@@ -87,8 +87,13 @@ func (s *session) fix(st *stamps) {
 // announcedUntil returns the end of the IDs that may be given out from first on, which is in the given block.
 func (s *session) announcedUntil(block, first uint64) uint64 {
 	a := &s.fill.stamps.announcing
-	if min(a.block, a.id) == never || s.announced(a) {
+	if min(a.block, a.id) == never {
+		return never
+	}
+	if s.announced(a) {
 		a.block, a.id = never, never
+		s.fill.stamps.missedMenus.noteHeard()
+		s.fill.stamps.missedMasks.noteHeard()
 	} else if block >= a.block {
 		return first
 	}

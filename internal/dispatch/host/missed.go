@@ -22,6 +22,7 @@ type missedChange struct {
 	late        bool        // a successor that this dispatcher told nothing might begin it elsewhere
 	order       changeOrder // that was placed
 	kept        bool        // a slice that a builder has kept shows that it has begun by then
+	unheard     bool        // no slice has been given the change, since the readouts have yet to hear where it begins
 }
 
 // placing is what a dispatcher says of a late change: all before a position lacks it, and it has begun there or is still held back.
@@ -81,13 +82,32 @@ func (all missedChanges) fix(from, to uint64, told func(change int) uint64) (wai
 		if c.late = c.late || told(change) > c.begins; c.late {
 			says := placing{min(c.begins, to), c.begins < to}
 			if c.said == (placing{}) || c.said.begun != says.begun {
-				wait = min(wait, c.due, c.begins)
+				wait, c.unheard = min(wait, c.due, c.begins), true
 			}
 			c.said = says
 			all[change] = c
 		}
 	}
 	return wait
+}
+
+// noteHeard is called when slices no longer wait for an announcement.
+func (all missedChanges) noteHeard() {
+	for change, c := range all {
+		c.unheard = false
+		all[change] = c
+	}
+}
+
+// open returns the position from which the stamps may still change, if they were fixed up to another. A change that no slice has
+// been given yields to another dispatcher's word that it begins later.
+func (all missedChanges) open(fixed uint64) uint64 {
+	for _, c := range all {
+		if c.unheard && !c.kept && c.heard.at > c.begins {
+			fixed = min(fixed, c.begins)
+		}
+	}
+	return fixed
 }
 
 // said lists the late changes that this dispatcher has begun, or else those that it holds back.

@@ -103,6 +103,7 @@ func (l *lead) mayStamp(now time.Time, t *tracker) bool {
 }
 
 func (st *stamps) follow(ordered *model.Schedule) {
+	st.fixedBlock, st.fixedID = st.missedMenus.open(st.fixedBlock), st.missedMasks.open(st.fixedID)
 	st.followMenus(ordered)
 	st.followMasks(ordered.Masks)
 }

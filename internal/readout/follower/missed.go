@@ -39,8 +39,8 @@ func (f *Follower) keepMissed(open *model.OpenFill) {
 	}
 }
 
-// keepPlaces records a dispatcher's word on the late changes. A change that has begun counts as held back again only if a
-// dispatcher has gone past its place without it.
+// keepPlaces records a dispatcher's word on the late changes. The furthest word counts, since its dispatcher has gone past the
+// others' places without the change. So a dispatcher that was cut off learns from its own announcement that it comes too late.
 func (f *Follower) keepPlaces(about *wire.FillCall) {
 	p := f.state.fill(about.Number).Places
 	keep := func(next wire.Places) {
@@ -48,7 +48,7 @@ func (f *Follower) keepPlaces(about *wire.FillCall) {
 		f.edit(about.Number, func(fill *Fill) { fill.Places = next })
 	}
 	for _, m := range about.Begun {
-		if !slices.Contains(p.Begun, m) {
+		if begun, has := find(p.Begun, m); !has || m.Until > begun.Until {
 			keep(wire.Places{Begun: append(without(p.Begun, m), m), Held: without(p.Held, m)})
 		}
 	}
