@@ -1,10 +1,14 @@
 package host
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/dispatch"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -211,5 +215,101 @@ func TestAChangeIsAnnouncedIfAReadoutHasNotAnsweredSinceItCame(t *testing.T) {
 	fill.readouts[0].NextID = 70
 	if fill.noteAnswer(0); fill.toldWithout(false, 1) != 70 {
 		t.Errorf("after its answer, it is taken to have told up to %d", fill.toldWithout(false, 1))
+	}
+}
+
+// The first dispatcher fixes a late change's place while it is cut off. Its successor gets the change later, and gives out slices
+// past that place without it. Those may yet be stored, so the first must keep to them when it returns.
+func TestADispatcherThatReturnsYieldsToItsSuccessorsPlace(t *testing.T) {
+	for kind, c := range map[string]struct {
+		order   func(*rig)
+		changed func(built) bool
+	}{
+		"mask": {func(r *rig) { r.mask(true, 3) }, isMasked},
+		"menu": {func(r *rig) { r.switchMenu("b") }, func(b built) bool { return b.Setting.Menu == "b" }},
+	} {
+		r := newSite(t, 3, 2)
+		r.startRun()
+		r.run(1500 * ms)
+		first := r.dispatchers()[0]
+		for _, m := range r.machines {
+			m.deaf = true
+		}
+		c.order(r)
+		r.run(3400 * ms) // a block begins while the builder is stalled
+		r.builder.cannot = "a"
+		r.run(200 * ms)
+		r.part(first, 0, 1, 2)
+		r.machines[first].deaf, r.builder.cannot, r.builder.held = false, "", true
+		r.run(20 * ms)
+		r.machines[first].deaf = true
+		r.run(1500 * ms)
+		successor := r.builder.at
+		r.machines[successor].deaf = false
+		r.run(time.Second)
+		var lacking ids.Set
+		for _, a := range r.builder.open {
+			if !c.changed(built{Assign: a}) {
+				lacking.Add(a.Range)
+			}
+		}
+		r.kill(successor)
+		clear(r.cut)
+		r.builder.held = false
+		r.run(time.Second)
+		for _, m := range r.machines {
+			m.deaf = false
+		}
+		r.wantDispatchers(first)
+		r.finish(1)
+		if fresh := r.ids(1, c.changed); len(fresh) != 1 || fresh.Span().First < lacking.Span().End {
+			t.Errorf("%s: the successor gave out %v without the change, and %v have it", kind, lacking, fresh)
+		}
+	}
+}
+
+// fixedAt100 has a mask, due at ID 100, with its stamps fixed up to 120. The readouts have told up to told without it.
+func fixedAt100(told uint64) (*stamps, func(to uint64) (wait uint64)) {
+	st := new(newStamps())
+	fix := func(to uint64) uint64 {
+		st.follow(&model.Schedule{Menus: []model.MenuChange{{Menu: "a"}}, Masks: []model.MaskChange{{FromID: 100, Boards: parcel.SetOf(1)}}})
+		from := st.fixedID
+		st.fixedID = to
+		return st.missedMasks.fix(from, to, func(int) uint64 { return told })
+	}
+	st.marks.add(mark{int64(time.Second), 50})
+	fix(120)
+	return st, fix
+}
+
+func beginsAt(id uint64) wire.Places {
+	return wire.Places{Begun: []wire.Missed{{Change: 1, Until: id}}}
+}
+
+// The change came in time, so slices have it already.
+func TestAChangeThatSlicesHaveYieldsToNoWord(t *testing.T) {
+	st, fix := fixedAt100(0)
+	st.inheritPlaces(beginsAt(150))
+	fix(160)
+	if fix(170); st.missedMasks[1].begins != 100 {
+		t.Errorf("the masks are %v", st.masks)
+	}
+}
+
+// Perhaps only one readout has the successor's word.
+func TestAChangeThatHasYieldedIsAnnouncedAgain(t *testing.T) {
+	st, fix := fixedAt100(120)
+	st.inheritPlaces(beginsAt(150))
+	if wait := fix(160); wait != 100 || !slices.Equal(st.said(true), beginsAt(150).Begun) {
+		t.Errorf("slices wait from %d, and the readouts hear %+v", wait, st.said(true))
+	}
+}
+
+// A builder can ask for a slice before the votes are next counted.
+func TestAReadoutsWordCountsAsSoonAsItsAnswerDoes(t *testing.T) {
+	fill := &tracker{readouts: make([]follower, 1), stamps: newStamps()}
+	fill.observe(time.Now(), time.Time{}, 0, &wire.Status{Fills: []wire.FillStatus{{Places: beginsAt(150)}}}, false)
+	if heard := fill.stamps.missedMasks[1].heard; heard != (placing{150, true}) {
+		t.Errorf("the dispatcher has heard %+v", heard)
 	}
 }

@@ -79,7 +79,6 @@ type follower struct {
 	heard           bool
 	synced, unsaved bool          // as in its wire.FillStatus
 	missed          []wire.Missed // likewise
-	places          wire.Places   // likewise
 	placesSaved     bool          // likewise
 	dropped         wire.Missed   // likewise
 	unfed           bool          // likewise
@@ -207,7 +206,8 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	}
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
-	f.outages, f.dropsAssumed, f.places, f.placesSaved = s.Outages, s.DropsAssumed, s.Places, s.PlacesSaved
+	f.outages, f.dropsAssumed, f.placesSaved = s.Outages, s.DropsAssumed, s.PlacesSaved
+	t.stamps.inheritPlaces(s.Places) // at once, since this answer may end the wait for an announcement
 	f.elsewhere = s.Elsewhere
 	f.unfed, f.lacked, f.Ended = s.Unfed, s.Lacked, s.Ended && (!s.Unfed || !t.someStillWait)
 	return s.StopBlock
@@ -217,7 +217,6 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 // beyond the vote and the clock, and that no other readout bears out, so that a wrong mark cannot postpone a change.
 func (t *tracker) inherit(now time.Time) {
 	for i := range t.readouts {
-		t.stamps.inheritPlaces(t.readouts[i].places)
 		for _, missed := range t.readouts[i].missed {
 			missed.Until = min(missed.Until, t.mostMissed(&t.readouts[i], missed))
 			reached := max(t.vote.NextID, t.released.Span().End)

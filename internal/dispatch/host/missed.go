@@ -81,8 +81,8 @@ func (all missedChanges) fix(from, to uint64, told func(change int) uint64) (wai
 		}
 		if c.late = c.late || told(change) > c.begins; c.late {
 			says := placing{min(c.begins, to), c.begins < to}
-			if c.said == (placing{}) || c.said.begun != says.begun {
-				wait, c.unheard = min(wait, c.due, c.begins), true
+			if c.said == (placing{}) || c.said.begun != says.begun || says.begun && c.said != says {
+				wait, c.unheard = min(wait, c.due, c.begins), c.begins >= from
 			}
 			c.said = says
 			all[change] = c

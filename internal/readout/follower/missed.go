@@ -48,7 +48,8 @@ func (f *Follower) keepPlaces(about *wire.FillCall) {
 		f.edit(about.Number, func(fill *Fill) { fill.Places = next })
 	}
 	for _, m := range about.Begun {
-		if begun, has := find(p.Begun, m); !has || m.Until > begun.Until {
+		held, _ := find(p.Held, m)
+		if begun, has := find(p.Begun, m); m.Until >= held.Until && (!has || m.Until > begun.Until) {
 			keep(wire.Places{Begun: append(without(p.Begun, m), m), Held: without(p.Held, m)})
 		}
 	}

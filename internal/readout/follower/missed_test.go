@@ -64,3 +64,29 @@ func TestAMaskThatWasHeldBackStaysOffAllThatAnEarlierProcessMayHaveTold(t *testi
 		t.Errorf("the successor hears %+v and %+v", got.Missed, got.Places)
 	}
 }
+
+func TestAReadoutRepeatsTheFurthestWordOnALateChange(t *testing.T) {
+	begun := func(id uint64) wire.Places { return wire.Places{Begun: []wire.Missed{{Change: 1, Until: id}}} }
+	held := func(id uint64) wire.Places { return wire.Places{Held: []wire.Missed{{Change: 1, Until: id}}} }
+	for _, c := range []struct{ first, second, want wire.Places }{
+		{begun(150), begun(120), begun(150)},
+		{begun(120), begun(150), begun(150)},
+		{held(150), begun(120), held(150)},
+		{held(150), begun(150), begun(150)},
+		{begun(150), held(150), begun(150)},
+		{begun(120), held(150), held(150)},
+	} {
+		fill := model.Fill{Number: 1, Period: model.Period{Start: time.Unix(1e9, 0), Block: time.Second}}
+		now := fill.Start.Add(time.Second)
+		f := New(now, Config{Buffer: 2 * time.Second, Buffers: &restarted{nextID: 350}}, State{})
+		f.Obey(model.Orders{Version: 1, Fill: &fill, Open: []model.OpenFill{{Fill: fill}}})
+		tell := func(tenure uint64, word wire.Places) wire.Places {
+			about := wire.FillCall{FillID: wire.FillIDOf(&fill), Tenure: tenure, Places: word}
+			return f.Answer(now, &wire.Call{Claim: wire.Claim{Standing: wire.Sound}, Fills: []wire.FillCall{about}}).Fills[0].Places
+		}
+		tell(2, c.first)
+		if got := tell(1, c.second); !slices.Equal(got.Begun, c.want.Begun) || !slices.Equal(got.Held, c.want.Held) {
+			t.Errorf("after %+v and then %+v, it repeats %+v", c.first, c.second, got)
+		}
+	}
+}
