@@ -13,6 +13,8 @@ type Choice struct {
 	wants func(*menu.Menu, *parcel.Verdict) bool
 	// most limits the events that are kept of each share. 0 means no limit.
 	most uint64
+	// only, unless nil, has the only events that may be kept.
+	only *ids.Set
 }
 
 // Stream chooses the events whose bytes a stream keeps. The empty name stands for every saved event.
@@ -56,7 +58,7 @@ func Rows(name string) Choice {
 
 // Whole narrows a choice to the events that are not merely summarised.
 func (c Choice) Whole() Choice {
-	return Choice{most: c.most, wants: func(m *menu.Menu, v *parcel.Verdict) bool { return !v.CutDown() && c.wants(m, v) }}
+	return Choice{most: c.most, only: c.only, wants: func(m *menu.Menu, v *parcel.Verdict) bool { return !v.CutDown() && c.wants(m, v) }}
 }
 
 // Passing narrows a choice to the events that passed a line's stage one. An empty name leaves it as it is.
@@ -64,13 +66,16 @@ func (c Choice) Passing(line string) Choice {
 	if line == "" {
 		return c
 	}
-	return Choice{most: c.most, wants: func(m *menu.Menu, v *parcel.Verdict) bool {
+	return Choice{most: c.most, only: c.only, wants: func(m *menu.Menu, v *parcel.Verdict) bool {
 		return c.wants(m, v) && slices.Contains(m.LineNames(v.Passed), line)
 	}}
 }
 
 // First narrows a choice to the first events of each share. A production block that is still open has a million parked.
-func (c Choice) First(events uint64) Choice { return Choice{c.wants, events} }
+func (c Choice) First(events uint64) Choice { return Choice{c.wants, events, c.only} }
+
+// Among narrows a choice to some events.
+func (c Choice) Among(events ids.Set) Choice { return Choice{c.wants, c.most, &events} }
 
 // among returns the IDs that the choice keeps in one stretch of a share. earlier holds what was kept of the previous
 // stretches, and may be nil.
@@ -79,6 +84,9 @@ func (c Choice) among(share *Share, earlier *parcel.Digest) (chosen ids.Set) {
 		return nil
 	}
 	wanted := share.Sheet.Select(func(v *parcel.Verdict) bool { return c.wants(share.Menu, v) })
+	if c.only != nil {
+		wanted = wanted.Intersect(*c.only)
+	}
 	if c.most == 0 {
 		return wanted
 	}

@@ -118,10 +118,13 @@ type menuTrial struct {
 	*move
 	*part
 	before, after *menu.Menu
-	// whole, unless nil, counts the events too. It is the trial of all the part's stretches.
-	whole *menuTrial
+	// whole, unless nil, is the trial of all the part's stretches. It counts the share inWhole of the events too.
+	whole   *menuTrial
+	inWhole float64
 	// standsFor, unless nil, is the stretch whose payloads the events get in stage two, in place of their own.
 	standsFor *stretch
+	// unaided is then the shift of that stretch's own events.
+	unaided Shift
 
 	mu    sync.Mutex
 	shift Shift
@@ -134,8 +137,19 @@ func (t *menuTrial) isOwn(was *menu.Menu) bool {
 
 // tryParked fills the sample with parked events from all over some of the run's blocks.
 func (t *menuTrial) tryParked(ctx context.Context, blocks ids.Set, suits func(*menu.Menu) bool) error {
-	s := &sample{left: uint64(max(moveEvents-t.shift.Events, 0)), suits: suits}
-	return t.add(ctx, t.payloads, s, func(ctx context.Context) error { return s.readParked(ctx, t.reader, t.run.Number, blocks) })
+	if t.shift.Events >= moveEvents || t.shift.Discards {
+		return nil
+	}
+	d, err := drawParked(ctx, t.reader, t.run.Number, blocks, suits, uint64(moveEvents-t.shift.Events))
+	if err != nil {
+		return err
+	}
+	return t.tryDrawn(ctx, d)
+}
+
+func (t *menuTrial) tryDrawn(ctx context.Context, d draw) error {
+	s := &sample{left: moveEvents}
+	return t.add(ctx, t.payloads, s, func(ctx context.Context) error { return s.readDrawn(ctx, t.reader, d) })
 }
 
 // topUp takes the best events that there are, until it has enough. It has already read the menu's own in some blocks.
@@ -190,7 +204,7 @@ func (t *menuTrial) try(ctx context.Context, run ids.Run, stream string, s *samp
 
 // add has a sample read, and adds it to the shift. A loss that one sample has shown stands, whatever later ones add.
 func (t *menuTrial) add(ctx context.Context, payloads *runPayloads, s *sample, read func(context.Context) error) error {
-	if s.left == 0 || t.shift.Discards {
+	if t.shift.Discards {
 		return nil
 	}
 	before := t.shift.Events
@@ -204,6 +218,9 @@ func (t *menuTrial) add(ctx context.Context, payloads *runPayloads, s *sample, r
 	err := read(ctx)
 	if err = cmp.Or(judging.Wait(), err); errors.Is(err, errFailing) {
 		err = nil
+	}
+	if t.standsFor != nil {
+		t.shift.restoreVouched(t.unaided.clone())
 	}
 	t.shift.Discards = t.shift.Events > before && t.shift.discards()
 	return err
@@ -227,8 +244,11 @@ func (t *menuTrial) judge(ctx context.Context, recorded judge.Case, payloads *ru
 	cases := []judge.Case{recorded, recorded}
 	cases[0].Menu, cases[1].Menu = t.before.WithPayloads(was), t.after.WithPayloads(is)
 	judged, err := t.replayer.JudgeAll(ctx, cases)
-	for counting := t; err == nil && counting != nil; counting = counting.whole {
-		err = counting.count(judged[0], judged[1])
+	if err == nil {
+		err = t.count(judged[0], judged[1])
+	}
+	if err == nil && t.whole != nil && dice(recorded.ID).Float64() < t.inWhole {
+		err = t.whole.count(judged[0], judged[1])
 	}
 	return err
 }

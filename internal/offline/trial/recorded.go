@@ -117,12 +117,12 @@ func (s *sample) readRun(ctx context.Context, reader *archive.Reader, run ids.Ru
 			func(ctx context.Context, b model.Block) (*archive.Contents, error) {
 				return reader.Read(ctx, b, choice)
 			}, emit)
-	}, func(_ uint64, events ids.Set) ids.Set { return events })
+	})
 }
 
-// readBlocks takes events of the blocks that each emits, until it has enough. offer narrows the events of a share of a block.
+// readBlocks takes events of the blocks that each emits, until it has enough.
 func (s *sample) readBlocks(ctx context.Context, reader *archive.Reader, run ids.Run, stream string, choice archive.Choice,
-	each func(context.Context, func(*archive.Contents) error) error, offer func(block uint64, events ids.Set) ids.Set) error {
+	each func(context.Context, func(*archive.Contents) error) error) error {
 	detector, err := reader.Detector(ctx, run)
 	if err != nil {
 		return err
@@ -131,7 +131,7 @@ func (s *sample) readBlocks(ctx context.Context, reader *archive.Reader, run ids
 	reading.SetLimit(archive.BlocksAtOnce())
 	err = each(ctx, func(c *archive.Contents) error {
 		for _, share := range c.Shares {
-			chosen := s.choose(share.Menu, stream, &share.Sheet, offer(c.Block.Block, share.Sheet.IDs()))
+			chosen := s.choose(share.Menu, stream, &share.Sheet, share.Sheet.IDs())
 			reading.Go(func() error {
 				of := judge.Case{Menu: share.Menu, Block: c.Block.Block, Boards: detector.Boards}
 				return s.read(ctx, of, stream, &share.Sheet, chosen, following(ctx, reader, c, choice, chosen))

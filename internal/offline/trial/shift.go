@@ -124,10 +124,42 @@ func (s Shift) Rare() string {
 	}
 	for _, t := range s.Tables {
 		if s.AtRisk.Has(t.Line) {
-			rare = append(rare, slices.DeleteFunc(t.yields(), func(y Yield) bool { return y.Lost == 0 || !y.halves() })...)
+			rare = append(rare, t.halving()...)
 		}
 	}
 	return describeYields(rare)
+}
+
+// halving returns those of a table's yields of which the sample keeps no more than half.
+func (t *KeptTable) halving() []Yield {
+	return slices.DeleteFunc(t.yields(), func(y Yield) bool { return y.Lost == 0 || !y.halves() })
+}
+
+// restoreVouched takes borrowed events out of the yields of which a stretch's own events keep more than half. They were
+// judged with payloads that were not made for them, so they must not outvote the events that those were made for.
+func (s *Shift) restoreVouched(own Shift) {
+	if !own.Saved.halves() {
+		s.Saved = own.Saved
+	}
+	for line, y := range own.Lines {
+		if !y.halves() {
+			s.Lines[line] = y
+		}
+	}
+	for i, t := range own.Tables {
+		if !own.Lines[t.Line].halves() && len(t.halving()) == 0 {
+			s.Tables[i] = t
+		}
+	}
+}
+
+// clone returns a shift that shares no counts with this one.
+func (s Shift) clone() Shift {
+	s.Lines, s.Tables = slices.Clone(s.Lines), slices.Clone(s.Tables)
+	for i, t := range s.Tables {
+		s.Tables[i].Finite, s.Tables[i].Values = slices.Clone(t.Finite), slices.Clone(t.Values)
+	}
+	return s
 }
 
 func (s Shift) failing() bool { return s.Debug.gross() && s.Debug.Gained > s.Debug.Lost }

@@ -63,15 +63,24 @@ func (t *menuTrial) measure(ctx context.Context) ([]Shift, error) {
 		return []Shift{t.shift}, nil
 	}
 	stretches := t.stretches()
+	draws, largest := make([]draw, len(stretches)), float64(moveEvents)
+	for i, s := range stretches {
+		var err error
+		if draws[i], err = drawParked(ctx, t.reader, t.run.Number, s.open, t.isOwn, moveEvents); err != nil {
+			return nil, err
+		}
+		largest = max(largest, draws[i].of)
+	}
 	var trials []*menuTrial
 	var read ids.Set
-	for _, s := range stretches {
+	for i, s := range stretches {
 		own := &menuTrial{move: t.move, part: t.part, before: t.before, after: t.after, whole: t, shift: newShift(t.before, t.after)}
+		own.inWhole = max(draws[i].of, moveEvents) / largest // so that the whole has the same share of each stretch
 		own.shift.From, own.shift.Blocks = t.shift.From, s.open
 		if len(s.open) == 0 {
 			own.shift.Blocks = ids.Of(ids.One(s.first))
 		}
-		if err := own.tryParked(ctx, s.open, t.isOwn); err != nil {
+		if err := own.tryDrawn(ctx, draws[i]); err != nil {
 			return nil, err
 		} else if len(stretches) > 1 && own.shift.provesLoss() {
 			return []Shift{own.shift}, nil
@@ -92,6 +101,7 @@ func (t *menuTrial) measure(ctx context.Context) ([]Shift, error) {
 	for i, own := range trials {
 		if own.shift.Discards || own.shift.Blind() || own.shift.Rare() != "" { // it has too few events to tell
 			own.whole, own.standsFor, own.shift.Discards = nil, stretches[i], false
+			own.unaided = own.shift.clone()
 			err = own.topUp(ctx, stretches[i].open)
 			own.shift.Discards = own.shift.discards()
 		}

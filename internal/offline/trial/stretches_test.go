@@ -7,18 +7,19 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
-	"sync"
+	"slices"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/releasestore"
-	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 	"valmont.example/kestrel/internal/selection/release"
@@ -28,18 +29,24 @@ import (
 
 func init() {
 	trigger.Register(trigger.Spec{
-		Name: "scaled", Version: 1, Stage: 2, Columns: []string{"gain", "id"}, Conditions: map[string][]byte{"gain": {1}},
+		Name: "scaled", Version: 1, Stage: 2, Columns: []string{"gain", "id", "n", "off"}, Conditions: map[string][]byte{"gain": {1}},
 		New: func(setup trigger.Setup) trigger.Algorithm {
 			return trigger.Func(func(in *trigger.Input, out *trigger.Table) {
-				out.Add(float64(setup.Payload("gain")[0]), float64(in.Event.ID))
+				// The detector drifts by one every 300 events, and off is what the gain leaves of that.
+				gain, id := float64(setup.Payload("gain")[0]), in.Event.ID
+				out.Add(gain, float64(id), float64(id%300), math.Abs(gain-float64(id/300+1)))
 			})
 		},
 	})
 }
 
-func cutting(t *testing.T, cut string) *menu.Menu {
-	return menutest.Parse(t, fmt.Sprintf(`{name: m, streams: {s: {priority: protected}}, conditions: {gain: {stage2: wait, fallback_after: 1s, fallback: default}},
-  lines: [{name: l, stream: s, stage1: [{algorithm: last_digit}], stage2: ["any(scaled, %s)"]}]}`, cut))
+// cutting returns a menu with a line for each cut.
+func cutting(t *testing.T, cuts ...string) *menu.Menu {
+	text := "name: m\nstreams: {s: {priority: protected}}\nconditions: {gain: {stage2: wait, fallback_after: 1s, fallback: default}}\nlines:\n"
+	for i, cut := range cuts {
+		text += fmt.Sprintf("  - {name: l%d, stream: s, stage1: [{algorithm: last_digit}], stage2: [%q]}\n", i, "any(scaled, "+cut+")")
+	}
+	return menutest.Parse(t, text)
 }
 
 // withGains is a ledger that has payloads.
@@ -54,30 +61,43 @@ func (l withGains) PayloadRanges(context.Context, ids.Run) ([]model.PayloadRange
 
 func (withGains) LastPayloads(context.Context, ids.Run) (conditions.Set, error) { return nil, nil }
 
-// calibratedRun has three open blocks of 300 events, of which the last has parked only so many. Each gain is a block's,
-// and the last holds from there on. A gain of 0 stands for no payload.
+// openBlock has so many events, of which the first are parked.
+type openBlock struct{ events, parked uint64 }
+
+// calibratedRun has three open blocks of 300 events, of which the last has parked only so many.
 func calibratedRun(t *testing.T, inLast uint64, gains ...byte) *archive.Reader {
-	sc, under := archivetest.Scenario(), cutting(t, "gain > 0")
+	return backlog(t, cutting(t, "gain > 0"), []openBlock{{300, 300}, {300, 300}, {300, inLast}}, gains...)
+}
+
+// backlog serves a run that goes on. Each gain is a block's, and the last holds from there on. A gain of 0 stands for no payload.
+func backlog(t *testing.T, under *menu.Menu, blocks []openBlock, gains ...byte) *archive.Reader {
+	sc := archivetest.Scenario()
 	sc.Bad = scenario.Bad{}
 	run, err := archivetest.TakeUnder(sc, []*menu.Menu{keeping(t, 10)}, func(int) int { return 0 })
 	if err != nil {
 		t.Fatal(err)
 	}
-	run.Menus = append(run.Menus, under)
-	for i := range 3 {
-		run.Blocks[i].Cut.Menu, run.Blocks[i].Sheet.Menu = under.Version, under.Version
+	run.Menus, run.Blocks = append(run.Menus, under), make([]archivetest.Block, len(blocks))
+	var next uint64
+	for i, b := range blocks {
+		run.Blocks[i].Cut = model.BlockCut{Block: uint64(i), First: next, End: next + b.events, Menu: under.Version}
+		next += b.events
 	}
 	c := stillRunning(t, run, under)
 	c.Edit(func(info *model.RunInfo, blocks []model.Block) []model.Block {
-		info.Start = info.Start.Add(-4 * info.Block)
-		return blocks[:3]
+		info.Start = info.Start.Add(-time.Duration(len(blocks)+1) * info.Block)
+		return blocks
 	})
-	for i, b := range run.Blocks[:3] {
-		parked := b.Cut.Range()
-		if i == 2 {
-			parked.End, b.Events = parked.First+inLast, b.Events[:inLast]
+	for i, b := range run.Blocks {
+		parked := ids.Range{First: b.Cut.First, End: b.Cut.First + blocks[i].parked}
+		if c.Reopen(i); parked.Empty() {
+			continue
 		}
-		b.Sheet.Verdicts = []parcel.Verdict{{Range: parked, Held: true, Outcome: parcel.Outcome{Reason: parcel.Parked, Passed: parcel.SetOf(0)}}}
+		b.Sheet = parcel.Sheet{Fill: archivetest.Number, Block: b.Cut.Block, Setting: parcel.Setting{Menu: under.Version}}
+		b.Sheet.Add(parcel.Verdict{Range: parked, Held: true, Outcome: parcel.Outcome{Reason: parcel.Parked, Passed: under.AllLines()}})
+		for id := parked.First; id < parked.End; id++ {
+			b.Events = append(b.Events, parcel.Stored{ID: id, Data: run.Source.Append(nil, archivetest.Number, id, 0)})
+		}
 		c.Reopen(i, c.Put(t, segment.Buffer, b.Parcel))
 	}
 	ledger, files := withGains{Ledger: c.Reader.Ledger}, map[release.Hash]releasestore.Local{}
@@ -131,22 +151,29 @@ func TestAMoveIsTriedWithEachPayloadOfTheBacklog(t *testing.T) {
 	}
 }
 
-func TestASampleOfParkedEventsComesFromAllOverTheBacklog(t *testing.T) {
-	reader := calibratedRun(t, 10)
-	for events, least := range map[uint64][3]int{3: {1, 0, 1}, 27: {7, 7, 7}, 500: {167, 167, 10}, 1000: {300, 300, 10}} {
-		var mu sync.Mutex
-		var in [3]int
-		var taken ids.Set
-		s := &sample{left: events, take: func(c judge.Case, _ parcel.Verdict, _ string) error {
-			mu.Lock()
-			defer mu.Unlock()
-			in[c.Block]++
-			taken.Add(ids.One(c.ID))
-			return nil
-		}}
-		err := s.readParked(t.Context(), reader, archivetest.Number, ids.Of(ids.Range{End: 3}))
-		if want := min(events, 610); err != nil || taken.Len() != want || in[0]+in[1]+in[2] != int(want) || in[0] < least[0] || in[1] < least[1] || in[2] < least[2] {
-			t.Errorf("a sample of %d takes %v of the blocks, and %d different events: %v", events, in, taken.Len(), err)
+// driftShifts tries a move on three blocks whose gains correct their drift. Line l1 saves only the first block's last 100 events.
+func driftShifts(t *testing.T, cuts ...string) []Shift {
+	reader := backlog(t, cutting(t, "off < 3", "off < 3 && id >= 200 && id < 300"), slices.Repeat([]openBlock{{300, 300}}, 3), 1, 2, 3)
+	shifts, err := shiftsOf(t, cutting(t, cuts...), reader, archivetest.Number)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return shifts
+}
+
+func TestBorrowedEventsCountOnlyForTheLinesThatNeedThem(t *testing.T) {
+	shifts := driftShifts(t, "off < 1", "off < 3 && id >= 201 && id < 300")
+	for _, s := range shifts[1:] {
+		if s.Discards || s.Rare() != "" || s.Lines[0].Kept != 300 || s.Lines[0].Lost != 0 || s.Lines[1].Kept != 99 {
+			t.Errorf("a harmless move gives %+v", s)
 		}
 	}
+	if len(shifts) != 4 {
+		t.Errorf("three stretches give %+v", shifts)
+	}
+}
+
+func TestBorrowedEventsCanRefuseAHarmlessMoveOfARareLine(t *testing.T) {
+	shifts := driftShifts(t, "off < 3", "off < 1 && id >= 200 && id < 300")
+	openbug.Expect(t, shifts[len(shifts)-1].Discards, "a rare line is tried on other blocks' events, with a payload that does not fit them")
 }
