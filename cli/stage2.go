@@ -39,8 +39,8 @@ func newStageTwoMoveCommand(o *options) *cobra.Command {
 		Long: "Decide a run's parked events, and those that it has yet to park, under a menu with other stage-two cuts, constants or algorithms. " +
 			"Its stage one must be identical, but for lines that are off. Decisions already made keep their version, and the menu in force stays as it is. " +
 			"The move outlasts `menu off` and `menu on`, and ends where a `menu switch` begins.\n\n" +
-			"Stage two's rejections are final, so the move is first tried here for each menu that it reaches, on up to 10,000 events: parked ones from all over the backlog, and saved ones too if those are few, also of the fill's earlier runs. " +
-			"Where blocks get different payloads, each set of payloads has such a trial of its own, also if its blocks are yet to come. " +
+			"Stage two's rejections are final, so the move is first tried here for each menu that it reaches, on up to 10,000 events: parked ones drawn at random from the whole backlog, and saved ones too if those are few, also of the fill's earlier runs. " +
+			"Where blocks get different payloads, each set of payloads has such a trial of its own, also if its blocks are yet to come, and borrows other blocks' events for the lines of which it has too few. " +
 			"It is refused if it would halve what a line saves of them or the rows that their summaries hold, if it would leave a kept column with only zeros or no numbers, " +
 			"if neither menu saves any, or if a stream would keep fewer tables, columns, boards or whole events. " +
 			"If it changes a line that is too rare for the sample to vouch for, it needs --accept-rare. Any other change by a factor of two gets a warning." + menuArgumentHelp,
