@@ -9,3 +9,5 @@ A test that fails now and then can block all work, so every failure of a full ru
 | `922453c2` | `TestWhatAReadoutIsFedPastTheEndIsDecidedInALateRun` | Its payloads are empty, so [the new rule](good-only-on-evidence.md) rightly leaves its blocks unchecked. The test copied the run before that verdict, and now waits for it |
 | `922453c2` | `TestScripts`, at seed 44 of `a-late-menu-ignores-kept-slices` | An old bug that other timing brought out: [a postponement overruled a kept slice](bugs/a-late-result-flipped-a-change-back.md#a-postponement-that-overruled-a-kept-slice) |
 | `922453c2` | `TestOnlyTheOperatorsWordMakesASiteNewWhileAStoreIsSilent`, with the race detector | An old race: [a store took its folder for a mounted disk](bugs/a-folder-was-noted-as-a-mounted-disk.md) |
+| `0be9b871` | `TestScripts`, at seed 21 of `a-late-menu-begins-unannounced` | An old bug that other timing brought out: [a returning dispatcher flipped a menu back](bugs/a-returning-dispatcher-flipped-a-menu-back.md) |
+| `0be9b871` | `TestTheFormatsAreThoseOfTheNewestSiteVersion` | A change to how a readout's state is encoded ("Write a readout's state without scanning its orders again") hid a field from that test. It was taken back |
