@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 // Slow writes put more whole slices in flight, and with so many readouts those are not taken back.
@@ -22,4 +23,26 @@ func TestOpenBugABoardThatTurnsNoisyCausesDeadTimeAtFirst(t *testing.T) {
 	r.ports[0].speed, r.ports[0].ring = 0.37, 300*ms
 	r.run(3 * s)
 	openbug.Expect(t, r.lost() > 0, "a board that turns noisy loses beam before the floor has risen")
+}
+
+// The farm's ports carry a quarter of the beam, and lose packets of any link alike. Nothing limits the readouts. The rig shows
+// a milder form than real processes do, since the farm's load stays the highest.
+func TestOpenBugNarrowFarmPortsAreBlamedOnSoundReadouts(t *testing.T) {
+	blamed := func(seed uint64, speed float64) bool {
+		r := newRig(small(4, len(charmPrescales), 2, 0).with(func(sh *shape) { sh.seed, sh.readouts, sh.machines = seed, 6, 6 }))
+		r.run(3 * s)
+		for _, n := range r.nodes {
+			n.port.speed = speed / float64(len(r.nodes))
+		}
+		for r.now < 30*s {
+			if r.run(100 * ms); r.loadOf(model.ReadoutResource).Need() > 1 {
+				return true
+			}
+		}
+		return false
+	}
+	if blamed(0, 100) {
+		t.Fatal("a readout is found short, though no port is narrow")
+	}
+	openbug.Expect(t, blamed(0, 0.25) || blamed(1, 0.25) || blamed(2, 0.25), "with narrow ports at the farm, the beam is said to need more than a sound readout's speed")
 }

@@ -352,7 +352,10 @@ func (n *node) fetch(j *job) {
 	if j.HoldSpill {
 		r.readout.heldUntil = r.now + rigBuffer/8
 	}
-	var sum time.Duration
+	var sum, received time.Duration
+	if n.port.speed > 0 {
+		received = r.serve(&n.port, events*r.bytesOf(j.Assign))
+	}
 	for i := range r.ports {
 		bytes := r.bytesOf(j.Assign)
 		last := j.Setting.FetchedLast.Has(i * r.readouts / r.machines)
@@ -369,7 +372,10 @@ func (n *node) fetch(j *job) {
 		if i == 0 {
 			r.sent += cost / r.nominal
 		}
-		at := r.serve(&r.ports[i], cost)
+		at := max(r.serve(&r.ports[i], cost), received)
+		if received-r.now > 150*ms && r.random.IntN(len(r.ports)) == 0 { // the builder's port has lost a packet of this link
+			at += 200 * ms
+		}
 		n.expect(latePiece{j, i, r.now, at, events * bytes, r.ports[i].takes(cost / r.nominal)})
 		if j.Setting.Early || last { // the second step waits for a late answer again
 			at += r.ports[i].delay + r.ports[i].stallEvery

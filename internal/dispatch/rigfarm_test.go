@@ -23,6 +23,7 @@ type node struct {
 	speed float64 // against the others
 	jobs  []*job
 	late  []latePiece
+	port  port // its own, which limits nothing if it has no speed
 }
 
 // job is an attempt. Its work is in whole events.
