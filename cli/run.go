@@ -179,10 +179,14 @@ func newRunStopCommand(o *options) *cobra.Command {
 				}
 				info, tail = runs[at], describeTail(runs[at], runs[at+1:])
 				undrained := func(r model.RunInfo) bool { return r.Fill == info.Fill && !r.Drained }
-				return info.Ended && (!drain || !slices.ContainsFunc(runs, undrained)) || info.AwaitsFeeders && !info.Forced && !drain, nil
+				return info.Ended && (!drain || !slices.ContainsFunc(runs, undrained)) || (info.AwaitsFeeders && !info.Forced || info.AwaitsRoom) && !drain, nil
 			})
 			if err != nil {
 				return err
+			} else if info.AwaitsRoom {
+				notice(cmd, "the last events of run %d wait in the readouts' spills until stage two has made room, so keep those disks. "+
+					"The next fill may start, and they are then built after it", info.Number)
+				return o.say(cmd, info.ForRunControl(), "run %d is stopped, and awaits room: %d events in %d blocks so far", info.Number, info.IDs.Len(), info.Blocks)
 			} else if info.AwaitsFeeders {
 				noticeAwaitedFeeders(cmd, c, info)
 				return o.say(cmd, info.ForRunControl(), "run %d is stopped, and awaits its feeders: %d events in %d blocks so far", info.Number, info.IDs.Len(), info.Blocks)
@@ -271,6 +275,8 @@ func runState(r model.RunInfo) string {
 		return "end unknown"
 	case r.Drained:
 		return "done"
+	case r.AwaitsRoom:
+		return "awaits room"
 	case r.AwaitsFeeders && !r.Forced:
 		return "awaits feeders"
 	case r.Ended:

@@ -36,7 +36,7 @@ They wait while the buffer, with the work in flight and 2 s of the live beam, wo
 
 The last cause took two tries. I first trusted the marks after a second's worth of results, but a rare protected stream can be absent from those too.
 
-The wait ends when a spill is 90% full, or when the buffer has reached no new low for 10 s. Without that, a hold on stage two would keep a stop from ending, and leave events on one disk for hours.
+The wait ends when a spill is 90% full, or when the buffer has reached no new low for 10 s. Without that, a hold on stage two would leave events on one disk for hours. A stop and the next start [do not wait with them](bugs/the-wait-for-room-held-up-the-next-fill.md).
 
 ## What it costs
 

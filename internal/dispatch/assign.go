@@ -88,6 +88,7 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	case b.free() < timing.Depth || !d.planner.HasRoomForSpilled():
 	case len(again) == 0 && (len(fresh) == 0 || !old.Has(fresh[0].First)):
 	case d.planner.SpilledMustWait(now, b.sliceBytes):
+		d.awaitsRoomUntil = now + awaitsRoomFor
 	case len(again) > 0:
 		return fromAgain, again[0]
 	default:
@@ -95,6 +96,12 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	}
 	return fromFresh, ids.Range{}
 }
+
+// awaitsRoomFor bridges the moments in which a waiting backlog gets a slice, or no builder is free to ask for one.
+const awaitsRoomFor = 2 * time.Second
+
+// SpilledAwaitRoom reports whether the room in the disk buffer sets the pace at which spilled events are given out.
+func (d *Dispatcher) SpilledAwaitRoom(now time.Duration) bool { return now < d.awaitsRoomUntil }
 
 // lookAhead returns the newest few IDs, if they are due to be built out of turn.
 func (d *Dispatcher) lookAhead(now time.Duration, fresh ids.Set) ids.Range {

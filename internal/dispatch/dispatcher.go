@@ -123,6 +123,8 @@ type Dispatcher struct {
 	pressing  bool
 	pressedAt time.Duration
 
+	awaitsRoomUntil time.Duration // see SpilledAwaitRoom
+
 	// DeferBacklog leaves the spilled events from the ID DeferFrom on where they are for now.
 	DeferBacklog bool
 	DeferFrom    uint64

@@ -61,7 +61,7 @@ func feederAlarms(o *observation) {
 
 // feedersAwaitedAlarm tells of a run whose stop has returned without its feeders.
 func feedersAwaitedAlarm(o *observation) {
-	if o.Run == nil || !o.Run.AwaitsFeeders || o.Run.Forced {
+	if o.Run == nil || !o.Run.AwaitsFeeders || o.Run.Forced || o.Run.AwaitsRoom {
 		heldForFeedersAlarm(o)
 		return
 	}

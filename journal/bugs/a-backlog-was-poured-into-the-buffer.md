@@ -8,4 +8,4 @@
 
 **Tests.** `TestSpilledEventsWaitForRoomInTheBuffer`, two tests of the wait's ends beside it, and `TestOneSliceWithNoProtectedEventDoesNotEndTheWaitOfSpilledEvents`. The tester's script is `outage_that_the_spill_covers_brings_prescales.py`.
 
-**Cost.** A backlog that does not fit drains at stage two's pace. It stays longer on the readouts' disks, and a stop waits for it. In the tester's case the last of it was given out 10 to 12 s after the farm's return if the beam had ended, and after about 20 s if the beam went on for 10 s. If stage two is held, the backlog waits for 10 s in vain, and is then prescaled as before.
+**Cost.** A backlog that does not fit drains at stage two's pace. It stays longer on the readouts' disks, and at first it [held up the next fill](the-wait-for-room-held-up-the-next-fill.md). In the tester's case the last of it was given out 10 to 12 s after the farm's return if the beam had ended, and after about 20 s if the beam went on for 10 s. If stage two is held, the backlog waits for 10 s in vain, and is then prescaled as before.

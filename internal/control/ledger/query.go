@@ -80,7 +80,7 @@ func (qu *queries) info(r *timeline.Run) model.RunInfo {
 		StartedBy: r.StartedBy, IDs: r.Span(), Absent: r.Absent, Lacking: r.Lacking, Masks: r.Masks(), MaskExceptions: r.MaskExceptions(),
 		Blocks: r.Blocks().Len(), Complete: r.Complete, Damaged: r.Damaged, Revisions: r.Revisions,
 		Drained: r.Drained(), LastClosed: r.LastClosed, CutShortNs: r.CutShortNs(), BeforeStop: r.BeforeStop(), Flags: r.CheckedFlags(),
-		AwaitsFeeders: r.AwaitsFeeders(),
+		AwaitsFeeders: r.AwaitsFeeders(), AwaitsRoom: r.AwaitsRoom(),
 	}
 	if r.Next != nil && !r.Next.Late && r.Next.Number > timeline.LastNumber(qu.fills.Announced()) { // a recovery could still undo its end
 		info.Stop, info.Ended, info.Drained = f.Stop, false, false

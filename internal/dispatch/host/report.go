@@ -100,6 +100,7 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 	} else if spilled && complete {
 		at := min(full-min(t.report.next, full), uint64(len(report.Blocks)))
 		report.Blocks, report.Spilled = report.Blocks[:at], &nodeapi.SpilledEnd{Released: t.firstUnreleased(), Last: report.Blocks[at:]}
+		report.Spilled.AwaitRoom = t == l.session.fill && l.session.dispatcher.SpilledAwaitRoom(l.session.beamTime(now))
 	}
 	for i := range t.readouts {
 		if f := &t.readouts[i]; (report.Ended || report.Spilled != nil) && f.Ended && f.Outvoted {

@@ -494,7 +494,7 @@ func (r *rig) build() {
 		r.deliver(b.at)
 	}
 	var obstacles wire.Obstacles
-	report := wire.Report{Credit: 100, Laggards: b.laggards, BufferFill: b.bufferFill}
+	report := wire.Report{Credit: 100, Laggards: b.laggards, BufferFill: b.bufferFill, BufferBytes: m.Dispatch.BufferBytes}
 	if b.setup.Menus[b.cannot] != nil {
 		if obstacles.Menus = []string{b.cannot}; len(b.setup.Menus) == 1 {
 			report.Credit = 0

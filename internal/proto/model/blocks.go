@@ -94,6 +94,9 @@ type RunInfo struct {
 	// AwaitsFeeders means that the run is stopped, and that the next fill may be asked for. It stays open for feeders that
 	// are away, so it may yet gain blocks. Ended is then false, except in the form of ForRunControl.
 	AwaitsFeeders bool `json:"awaits_feeders,omitempty"`
+	// AwaitsRoom comes with AwaitsFeeders, and means that no feeder is missing. The run stays open for spilled events that
+	// wait for room in the disk buffer.
+	AwaitsRoom bool `json:"awaits_room,omitempty"`
 
 	StartedBy string    `json:"started_by"`
 	IDs       ids.Range `json:"ids"`      // of the blocks so far

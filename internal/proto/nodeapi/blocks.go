@@ -39,6 +39,8 @@ type SpilledEnd struct {
 	Released uint64 `json:"released,omitempty"`
 	// Last is the fill's last block if that is short, and so is not among the report's Blocks.
 	Last []model.BlockCut `json:"last,omitempty"`
+	// AwaitRoom means that the events wait for room in the disk buffer, which may take as long as stage two's backlog.
+	AwaitRoom bool `json:"await_room,omitempty"`
 }
 
 // FeederWait says whose feeders have yet to reach a fill's stop.

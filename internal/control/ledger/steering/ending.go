@@ -65,7 +65,7 @@ func (en *Endings) ReportBlocks(report nodeapi.BlockReport, now time.Time) (uint
 	en.noteFront(f, report)
 	released := report.Front.NextID
 	kept := len(report.Outvoted) == 0 || en.SiteVersion() >= siteversion.Fourth // an earlier program drops an ended fill in which it was outvoted
-	if rest := report.Spilled; rest != nil && kept && en.runControl.startIsOverdue(f) {
+	if rest := report.Spilled; rest != nil && kept && en.runControl.startIsOverdue(f, rest) {
 		report.Ended, report.Blocks, released = true, slices.Concat(report.Blocks, rest.Last), rest.Released
 		if f.Advance(timeline.NextStart) {
 			en.fills.Save(f)

@@ -2,6 +2,7 @@ package steering
 
 // A stopped fill waits for its feeders, but the boards often stay off after a power cut, and run control waits for a run's
 // end before it starts the next. So a standstill lets the stop return, and the next start then ends the wait. See timeline.Phase.
+// Spilled events that wait for room in the disk buffer are treated alike, except that the start gives nothing up.
 
 import (
 	"fmt"
@@ -66,6 +67,11 @@ func (rc *RunControl) noteWait(f *timeline.Fill, report nodeapi.BlockReport) {
 		rc.fills.Save(f)
 		rc.history.Record("ledger", "feeders awaited", fmt.Sprintf("run %d stays open for the feeders of %s", timeline.CurrentOf(f.Runs).Number, rc.wait.readouts()))
 	}
+	if f.Stop && report.Spilled != nil && report.Spilled.AwaitRoom && f.AwaitRoom() {
+		f.StoodStill = rc.SiteVersion() >= siteversion.Fourth
+		rc.fills.Save(f)
+		rc.history.Record("ledger", "room awaited", fmt.Sprintf("run %d stays open for spilled events, which wait for room in the disk buffer", timeline.CurrentOf(f.Runs).Number))
+	}
 }
 
 // yieldToStart is called for each request for the next fill that only a fill which awaits its feeders holds up. It gives up
@@ -88,6 +94,8 @@ func (rc *RunControl) yieldToStart(who string, f *timeline.Fill) error {
 }
 
 // startIsOverdue reports whether the next fill has waited so long for the farm that a fill's spilled backlog must wait instead.
-func (rc *RunControl) startIsOverdue(f *timeline.Fill) bool {
-	return rc.wait.fill == f.Number && rc.wait.lastAsked.Sub(rc.wait.firstAsked) >= buildPatience
+// It never waits for stage two.
+func (rc *RunControl) startIsOverdue(f *timeline.Fill, rest *nodeapi.SpilledEnd) bool {
+	w := &rc.wait
+	return w.fill == f.Number && (w.lastAsked.Sub(w.firstAsked) >= buildPatience || rest.AwaitRoom && rc.Now.Sub(w.lastAsked) <= startPatience)
 }

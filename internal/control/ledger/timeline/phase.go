@@ -13,6 +13,7 @@ const (
 	// Stopping means that the readouts are to end the fill once their feeders have reached the stop.
 	Stopping
 	// AwaitingFeeders is Stopping after a standstill. `run stop` has returned, and the next fill may be asked for.
+	// StopRecord.AwaitRoom leads here too.
 	AwaitingFeeders
 	// GivingUp means that the readouts are to end the fill at their last marks, if their feeders go no further.
 	GivingUp

@@ -17,6 +17,14 @@ type StopRecord struct {
 	// that only sawStandstill says so, which a new leader lacks.
 	StoodStill    bool `json:"stood_still,omitempty"`
 	sawStandstill bool
+	awaitsRoom    bool // known only to a leader that has been told
+}
+
+// AwaitRoom records that only spilled events are left, which wait for room in the disk buffer. That is a standstill too,
+// even after a forced stop. It reports whether this is news.
+func (s *StopRecord) AwaitRoom() (news bool) {
+	news, s.awaitsRoom, s.sawStandstill = !s.awaitsRoom, true, true
+	return news
 }
 
 // HasStoodStill reports whether the fill is, or has been, in the phase AwaitingFeeders.
@@ -24,6 +32,9 @@ func (s *StopRecord) HasStoodStill() bool { return s.StoodStill || s.sawStandsti
 
 // AwaitsFeeders reports whether the run's stop has returned, although feeders may still add to the run.
 func (r *Run) AwaitsFeeders() bool { return r.OwnFill.HasStoodStill() && !r.Ended() }
+
+// AwaitsRoom reports whether the run's stop has returned, although spilled events have yet to get room in the disk buffer.
+func (r *Run) AwaitsRoom() bool { return r.OwnFill.awaitsRoom && !r.Ended() }
 
 // CutShortNs is the beam time before the run's stop that is in no run. Feeders that come back may yet bring it for the tail.
 func (r *Run) CutShortNs() int64 {
