@@ -27,6 +27,7 @@ func (l *leader) changeStanding(c caller, request userapi.SetStanding) (rpc.None
 			q.checkLastNodes(lg.UsedUnheard, lg.BufferWithout([]string{request.Node}))
 		} else if request.Standing == model.Absent && lg.ReadoutsHoldEvents() {
 			q.checkMaskedReadouts(lg.Orders(), lg.HoldsUnmaskedEvents)
+			q.checkStoppedReadout(lg.HoldsUnmaskedEvents)
 		}
 		if len(q.obstacles) == 0 {
 			return rpc.None{}, lg.SetStanding(c.who, request, now)

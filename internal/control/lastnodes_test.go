@@ -172,3 +172,22 @@ func TestAMaskedReadoutIsNotAbsentWhileItRunsAndHasEarlierEvents(t *testing.T) {
 		t.Errorf("once it has stopped, the command gives %v", err)
 	}
 }
+
+func TestAReadoutIsNotAbsentWhileItRunsAndHasEventsOfAStoppedRun(t *testing.T) {
+	c := newCluster(t)
+	run, readout := c.startRun(), c.site.Of(site.Readout)[1]
+	stop, _ := c.keepBeating(readout)
+	must(c.node.ReportBlocks(t.Context(), nodeapi.BlockReport{
+		Fill: ids.Fill(run.Number), Blocks: []model.BlockCut{{End: 100, Menu: run.Menu}}, Front: model.Front{NextID: 150, BeamNs: int64(run.Block)},
+	}))
+	l := c.servers[2].leader.Load()
+	l.apply(func(lg *ledger.Ledger, now time.Time) { must(lg.StopRun("op", 0, now)) })
+	request := userapi.SetStanding{Node: readout.Name(), Standing: model.Absent}
+	if _, err := l.setStanding(caller{ctx: t.Context(), who: "op"}, request); !errors.Is(err, rpc.ErrNotReady) || !strings.Contains(err.Error(), "stopped run") {
+		t.Errorf("while the readout runs, the command gives %v", err)
+	}
+	stop()
+	if err := c.operator.ChangeStanding(t.Context(), request); err != nil {
+		t.Errorf("once it has stopped, the command gives %v", err)
+	}
+}

@@ -16,11 +16,27 @@ import (
 // refuseLiveReadout refuses to record a readout as absent while the beam is being built with it, since every event would
 // be incomplete from then on.
 func (l *leader) refuseLiveReadout(ctx context.Context, status model.Status, name string) error {
-	if !inUse(status, name) || !l.roster.takesEvents(ctx, name) {
+	if !beamGoesOn(status) || !inUse(status, name) || !l.roster.takesEvents(ctx, name) {
 		return ctx.Err()
 	}
 	return rpc.ErrConflict.With("%s is up and taking events, and every event would be incomplete without it; "+
 		"to go on without its boards use `kestrel board mask %s`, or else stop it first", name, name)
+}
+
+// checkStoppedReadout objects to the absence of a readout that still runs and has events of a stopped run. One that an alarm
+// blames may be why the farm has not taken them, and then its absence is what ends the wait.
+func (q *stopQuestion) checkStoppedReadout(holdsUnmaskedEvents func(site.Node) bool) {
+	holds := func(m ledger.Member) bool {
+		return q.isChosen(m) && inUse(q.status, m.Node.Name()) && q.answered(m) && holdsUnmaskedEvents(m.Node)
+	}
+	if !beamGoesOn(q.status) && slices.ContainsFunc(q.members, holds) {
+		q.fleeting = true
+		q.object(true, "events of the stopped run that still wait on it would be incomplete; wait until the farm has taken them, or else stop it first")
+	}
+}
+
+func beamGoesOn(status model.Status) bool {
+	return status.Run != nil && !status.Run.Stop && !status.Run.Ended
 }
 
 // inUse reports whether a node is a readout that the run needs, and that no alarm blames.
@@ -31,7 +47,7 @@ func inUse(status model.Status, name string) bool {
 	blames := func(a model.Alarm) bool {
 		return slices.ContainsFunc(a.Parties, func(p model.Party) bool { return p.Name == name })
 	}
-	return status.Run != nil && !status.Run.Stop && !status.Run.Ended && slices.ContainsFunc(status.Nodes, needed) && !slices.ContainsFunc(status.Alarms, blames)
+	return slices.ContainsFunc(status.Nodes, needed) && !slices.ContainsFunc(status.Alarms, blames)
 }
 
 // takesEvents awaits a readout's next two heartbeats, and reports whether it took events between them. Its earlier ones

@@ -16,4 +16,6 @@
 
 **Tests.** `TestALoadIsSharedAmongTheNodesThatItWasMeasuredWith`, which replaces the expected failure, `TestALoadThatIsNotKnownDoesNotCountAsNone` and `TestAMaskedReadoutIsNotAbsentWhileItRunsAndHasEarlierEvents`. Two older tests retired a node in a run of which no readout was heard. Their readouts now say that there is no beam.
 
+**Left by that fix.** The tester of the guards paused the farm, gave `run stop`, and recorded a running, unmasked readout as absent. Up to 3,505 of 5,000 events ended incomplete. One guard ended at the stop, and the other asked only about masked readouts. After a stop, `node absent` now waits for any running readout that has events, unless an alarm blames it (`TestAReadoutIsNotAbsentWhileItRunsAndHasEventsOfAStoppedRun`).
+
 **Cost.** A retirement in a run's first seconds takes about 3 s. For the length of the lag, the guard overestimates the load by the share of the nodes that have just left. No working farm node or store can be retired or drained while an unmasked readout is silent, since the load is then unknown. `drain --force` still works.
