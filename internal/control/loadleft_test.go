@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -60,4 +61,13 @@ func TestALoadThatIsNotKnownDoesNotCountAsNone(t *testing.T) {
 			}
 		}
 	}
+}
+
+// With a readout_buffer of 20 s, a true load of 0.77 first reads as 0.61. Three of four farm nodes could not bear it.
+func TestAFirstReadingOfTheLoadIsTrusted(t *testing.T) {
+	q := newStopQuestion(rollOf(smallSite()), smallSite(), "farm-0")
+	q.status.Run, q.status.Rates = &model.RunInfo{}, model.Rates{Known: true, Input: 100}
+	q.status.Run.Start, q.status.Loads = q.Now.Add(-6*time.Second), []model.Load{{Resource: model.FarmResource, Load: 0.61}}
+	q.checkLastNodes(func(string) bool { return false }, model.Buffer{})
+	openbug.Expect(t, len(q.obstacles) == 0, "a farm node is retired on a load that has yet to settle")
 }
