@@ -32,6 +32,8 @@ A production block has 3 MB of verdicts, so a backlog of over 64 blocks is not c
 
 The verdicts of the sampled blocks are now read twice, and the events come from scattered places in their segments. A trial on 48,000 parked events took about 2 s on two cores. We have not timed it on production blocks.
 
+The same tester saw no answer in 130 s when payloads of both stages changed between blocks. Borrowed events came from several blocks at once, which probably had the workers set up again and again. Under a menu with payloads they are now read one block after another (`TestBlocksWhosePayloadsMayDifferAreNotMixed`), and that case takes 9 s.
+
 **Still open.** The rare line itself is still tried on borrowed events. If its own cut needs the payload to fit, the move is refused wrongly (`TestBorrowedEventsCanRefuseAHarmlessMoveOfARareLine`). The trial cannot tell that from a payload which ruins the line, and rejections are final, so it refuses.
 
 **What a trial cannot see.** A payload that is given after the move was never tried with it. And where payloads are the same, a loss that stays below half of the whole backlog passes, as documented.

@@ -144,11 +144,11 @@ func (t *menuTrial) tryParked(ctx context.Context, blocks ids.Set, suits func(*m
 	if err != nil {
 		return err
 	}
-	return t.tryDrawn(ctx, d)
+	return t.tryDrawn(ctx, d, len(t.before.Conditions)+len(t.after.Conditions) > 0)
 }
 
-func (t *menuTrial) tryDrawn(ctx context.Context, d draw) error {
-	s := &sample{left: moveEvents}
+func (t *menuTrial) tryDrawn(ctx context.Context, d draw, payloadsMayVary bool) error {
+	s := &sample{left: moveEvents, inTurn: payloadsMayVary}
 	return t.add(ctx, t.payloads, s, func(ctx context.Context) error { return s.readDrawn(ctx, t.reader, d) })
 }
 

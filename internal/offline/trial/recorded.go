@@ -35,6 +35,8 @@ type sample struct {
 	suits func(was *menu.Menu) bool
 	// debug takes events in debug too. A move leaves them out, since not all of their lines judged them.
 	debug bool
+	// inTurn reads one block after another. Workers would be set up again and again for a mix of events with different payloads.
+	inTurn bool
 	// inFiles has the events of the raw files so far. An event is in the file of every stream that has saved it.
 	inFiles map[exportedFill]ids.Set
 	biased  bool // some event was not saved to its stream by a blind line
@@ -128,7 +130,9 @@ func (s *sample) readBlocks(ctx context.Context, reader *archive.Reader, run ids
 		return err
 	}
 	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(archive.BlocksAtOnce())
+	if reading.SetLimit(archive.BlocksAtOnce()); s.inTurn {
+		reading.SetLimit(1)
+	}
 	err = each(ctx, func(c *archive.Contents) error {
 		for _, share := range c.Shares {
 			chosen := s.choose(share.Menu, stream, &share.Sheet, share.Sheet.IDs())

@@ -4,9 +4,15 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive/archivetest"
+	"valmont.example/kestrel/internal/selection/judge"
+	"valmont.example/kestrel/internal/selection/menu"
 )
 
 func TestASampleStandsForTheBacklog(t *testing.T) {
@@ -42,5 +48,25 @@ func TestASampleStandsForTheBacklog(t *testing.T) {
 				t.Errorf("the sample has %d of %d events", whole.Events, parked)
 			}
 		})
+	}
+}
+
+func TestBlocksWhosePayloadsMayDifferAreNotMixed(t *testing.T) {
+	reader := calibratedRun(t, 300)
+	d, err := drawParked(t.Context(), reader, archivetest.Number, ids.Of(ids.Range{End: 3}), func(*menu.Menu) bool { return true }, moveEvents)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var mu sync.Mutex
+	var blocks []uint64
+	s := &sample{left: moveEvents, inTurn: true, take: func(c judge.Case, _ parcel.Verdict, _ string) error {
+		time.Sleep(100 * time.Microsecond) // which lets any other reader in
+		mu.Lock()
+		defer mu.Unlock()
+		blocks = append(blocks, c.Block)
+		return nil
+	}}
+	if err := s.readDrawn(t.Context(), reader, d); err != nil || len(blocks) != 900 || !slices.IsSorted(blocks) {
+		t.Errorf("the events come from blocks %v: %v", slices.Compact(blocks), err)
 	}
 }

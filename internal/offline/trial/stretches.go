@@ -80,7 +80,7 @@ func (t *menuTrial) measure(ctx context.Context) ([]Shift, error) {
 		if len(s.open) == 0 {
 			own.shift.Blocks = ids.Of(ids.One(s.first))
 		}
-		if err := own.tryDrawn(ctx, draws[i]); err != nil {
+		if err := own.tryDrawn(ctx, draws[i], false); err != nil {
 			return nil, err
 		} else if len(stretches) > 1 && own.shift.provesLoss() {
 			return []Shift{own.shift}, nil
