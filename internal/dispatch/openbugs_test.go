@@ -46,3 +46,13 @@ func TestOpenBugNarrowFarmPortsAreBlamedOnSoundReadouts(t *testing.T) {
 	}
 	openbug.Expect(t, blamed(0, 0.25) || blamed(1, 0.25) || blamed(2, 0.25), "with narrow ports at the farm, the beam is said to need more than a sound readout's speed")
 }
+
+// Each outage takes two thirds of the spill. Prescales would empty it in between, but its events wait for stage two.
+func TestOpenBugSpilledEventsThatWaitLeaveNoRoomForASecondOutage(t *testing.T) {
+	r := afterOutage(15, 1.1)
+	if r.run(12 * s); r.lost() > 0 {
+		t.Fatalf("the spill does not cover one outage: %v", r)
+	}
+	r.pauseFarm(10 * s)
+	openbug.Expect(t, r.lost() > 0, "a second outage is dead time, because the events of the first still wait in the spill")
+}

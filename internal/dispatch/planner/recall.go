@@ -16,8 +16,15 @@ func (pl *Planner) MayRecall() bool {
 	if pl.sizer.sliceBytes > timing.ModestSliceBytes && !pl.capacity.readoutsKeepUp() {
 		return false
 	}
-	filling := pl.floor.pressed || g.inMemory > recallAbove*g.room
+	filling := pl.urgent() || g.inMemory > recallAbove*g.room
 	return filling && s.early && s.level == len(pl.ladder.levels)-1 && s.parking != parkAll && pl.waits.provenDelay() < pl.timing.Park/4
+}
+
+// urgent reports whether the oldest slices cannot be left to end by themselves. Behind a readout's queue they are overtaken by
+// later ones, so few events may be unfinished, and a hedge would only join that queue.
+func (pl *Planner) urgent() bool {
+	g := pl.floor.read
+	return pl.floor.pressed || g.reach > recallAbove*g.room && !pl.capacity.readoutsKeepUp()
 }
 
 // Outdated reports whether a slice in flight was planned below the top level, and has work left to do.
@@ -28,11 +35,12 @@ func (pl *Planner) Outdated(s *Slice) bool {
 // Outlast reports whether so many events would take longer than the memory has left, at the speed at which results are coming.
 func (pl *Planner) Outlast(events float64) bool {
 	g := pl.floor.read
-	left := min(ratio(g.room, pl.rate), pl.timing.Buffer.Seconds()) // until the floor rises, the shortage may yet pass
-	if pl.floor.pressed {
+	left := min(ratio(g.room, pl.rate), pl.timing.Buffer.Seconds()) // the shortage may yet pass
+	if pl.urgent() {
 		left = min(ratio(giveUpAbove*g.room-g.reach, pl.rate), left)
 	}
-	afresh := 4 * pl.flow.calm                                           // a new attempt has two steps, and shares the site with all the others
+	// A new attempt has two steps, and shares the site with all the others.
+	afresh := 4 * pl.flow.calm
 	perS := min(pl.capacity.eventsPerS(), pl.floor.finishing(pl.timing)) // the first stays as it was while no result comes
 	return pl.capacity.measured && events > perS*max(left, afresh.Seconds())
 }
