@@ -38,6 +38,17 @@ The rule for outages was there from the start: while nothing moves, the mark fol
 
 **The last row misses the target.** Six of its eight cases have a short readout, whose slices are [not taken back on so large a site](taking-grants-back.md). The other two lose 0.03 s or less.
 
+## On real processes
+
+| Case | Before | Runs that held |
+|---|---|---|
+| A noisy board | 95% dead time in 2 runs of 3 | 8 of 8 |
+| Milder noise | 592 to 742 events lost | 8 of 8 |
+| A spill that fills | 694 to 1,826 lost | 6 of 6 |
+| A narrow readout port | 4,912 to 7,984 lost | 5 of 6, and 2 of 2 after [one more change](taking-grants-back.md#what-is-left-on-a-small-site) |
+
+The fills of `bench/overload` were not compared.
+
 ## What it costs
 
 | Case | `97425caf` | With the floor |
@@ -48,4 +59,6 @@ The rule for outages was there from the start: while nothing moves, the mark fol
 
 - **Dead time now always means the top level.** Where only larger slices relieve a readout, the estimates stopped at level 7, which drops 94% of the stream where the top drops nearly all. `TestRule4TheLevelIsComputed` demanded that, and now demands the top level, with the same throughput.
 - **Two steps can cost more than one.** If the starved machine has boards that every event needs, the top level saves it little. One replay of measured stalls in the site's model had 12% dead time with the floor, and 1.8% with no ladder at all.
+- On one machine near its limit, the top level carries about as much as whole events do. In the site's model, the loss of one core of six then costs 1.2 and 5.9% of the fill in two seeds of 12, where `97425caf` lost 0.3 and 0.5%. That is with the levels skipped that fetch over 40% of the bytes, which cost more there than whole events. Without that, three seeds of six lost up to 8%. Whole events are now also retried there while cores are idle, which the model does not exercise.
+- While every event is parked, the floor sets no level. With one, a farm that only parking could carry dropped 24 s of the stream in place of 0.4.
 - Under an estimate that stays wrong, the level swings between the top and the lowest that carries the beam.
