@@ -42,7 +42,7 @@ The rule for outages was there from the start: while nothing moves, the mark fol
 
 | Case | Before | Runs that held |
 |---|---|---|
-| A noisy board | 95% dead time in 2 runs of 3 | 8 of 8 |
+| A noisy board | 95% dead time in 2 runs of 3 | 10 of 10 |
 | Milder noise | 592 to 742 events lost | 8 of 8 |
 | A spill that fills | 694 to 1,826 lost | 6 of 6 |
 | A narrow readout port | 4,912 to 7,984 lost | 5 of 6, and 2 of 2 after [one more change](taking-grants-back.md#what-is-left-on-a-small-site) |
