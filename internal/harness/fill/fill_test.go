@@ -104,6 +104,14 @@ func TestEachExpectationCanFail(t *testing.T) {
 		}},
 		{"waited more than 40 ms", func(e *evidence) { shedEarly(e, 0.8, 0.1) }},
 		{"waited more than 40 ms", func(e *evidence) { shedEarly(e, 0.68, 0.8) }},
+		{"waited more than 40 ms", func(e *evidence) { shedEarly(e, 0.75, 0.2) }},
+		{"waited more than 40 ms", func(e *evidence) { shedEarly(e, 0.87, 0.02) }},
+		{"at most 30% full", func(e *evidence) {
+			shedEarly(e, 0.75, 0.8)
+			for i := range e.fills {
+				e.fills[i].fill = 0.3
+			}
+		}},
 		{"", func(e *evidence) { shedEarly(e, 0.75, 0.8) }},
 		{"", func(e *evidence) { shedEarly(e, 0.9, 0.1) }},
 		{"menu.stage1_pass:", func(e *evidence) { e.run.Totals.Stage1Passed = 7000 }},

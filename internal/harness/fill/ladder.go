@@ -17,9 +17,9 @@ const (
 	// Prescales must be back at level 0 when the fill is down to shedBelow. Control reports the mean fill, so this
 	// leaves room for stores that are fuller than the mean.
 	shedBelow = 0.45
-	// Prescales may act early for stage two's sake once the fill has passed earlyAbove, if the beam needs over busyFarm of the farm.
-	// Past alwaysEarlyAbove they may on any farm.
-	earlyAbove, busyFarm, alwaysEarlyAbove = 0.7, 0.15, 0.85
+	// Prescales may act early for stage two's sake once the fill has passed earlyAbove, if the beam needs busyFarm of the farm.
+	// On an idler farm that mark rises in proportion, to alwaysEarlyAbove.
+	earlyAbove, busyFarm, alwaysEarlyAbove = 0.7, 0.5, 0.9
 	// The readouts show that the site was short if an event used waitedAbove of their buffer. They also show it if an event
 	// used queuedAbove of it behind a queue, in which at least queueLength of the beam used half as much.
 	waitedAbove, queuedAbove = 0.4, 0.2
@@ -38,11 +38,12 @@ type fillSample struct {
 // the drain has already checked that the level returns to 0.
 func (e evidence) checkPrescales(f *findings, r *Report) {
 	var early, late, fetchedLast bool
+	behind := e.fellBehind(r)
 	before := 0 // the highest level of the block before
 	for _, b := range e.blocks {
-		raised, level := false, 0
+		raised, level := false, 0 // raised means that only the buffer can explain the level
 		for _, share := range b.EveryShare() {
-			early, raised, level = early || share.Early, raised || share.Level > 0 && !share.Early, max(level, share.Level)
+			early, raised, level = early || share.Early, raised || share.Level > 0 && (!share.Early || !behind), max(level, share.Level)
 			fetchedLast = fetchedLast || !share.FetchedLast.Empty()
 		}
 		// Spilled events are judged long after their block, under the setting of that time.
@@ -55,9 +56,9 @@ func (e evidence) checkPrescales(f *findings, r *Report) {
 		before = level
 	}
 	f.unless(!late || r.BufferPeak > shedAbove || len(r.HostsLost) > 0, "prescales rose, though the buffer never passed %.0f%%", 100*r.BufferPeak)
-	f.unless(!early || e.fellBehind(r) || r.stageTwoNeededTheFarm(),
+	f.unless(!early || behind || r.stageTwoNeededTheFarm(),
 		"prescales acted early, though the readouts had no queue, and no event waited more than %.0f ms", r.ResidenceMs.Max)
-	f.unless(!fetchedLast || e.fellBehind(r),
+	f.unless(!fetchedLast || behind,
 		"boards were fetched last, though the readouts had no queue, and no event waited more than %.0f ms", r.ResidenceMs.Max)
 	f.unless(early || fetchedLast || r.PartlyBuilt == 0 || len(e.blocks) == 0, "%d events were partly built, under no setting that allows it", r.PartlyBuilt)
 	f.unless(r.MaxPrescaleLevel > 0 || r.shed() == 0, "prescales dropped %d events, though they were never raised", r.shed())
@@ -76,8 +77,11 @@ func (e evidence) fellBehind(r *Report) bool {
 
 // stageTwoNeededTheFarm reports whether the buffer was so full that stage one had to leave more of the farm to stage two.
 func (r *Report) stageTwoNeededTheFarm() bool {
-	busy := slices.ContainsFunc(r.Loads, func(l model.Load) bool { return l.Resource == model.FarmResource && l.Load > busyFarm })
-	return r.BufferPeak > alwaysEarlyAbove || busy && r.BufferPeak > earlyAbove
+	var busy float64
+	if at := slices.IndexFunc(r.Loads, func(l model.Load) bool { return l.Resource == model.FarmResource }); at >= 0 {
+		busy = min(r.Loads[at].Load/busyFarm, 1)
+	}
+	return r.BufferPeak > alwaysEarlyAbove-busy*(alwaysEarlyAbove-earlyAbove)
 }
 
 // mostFill returns the buffer's highest fill between two times, and whether the fill fell at every sample. known is
