@@ -62,7 +62,9 @@ With the faults, at 103,000 events/s, the two took turns. The first fill without
 
 The rule holds for more than 80 readouts that are all on the builder's own machine. It changes nothing on a network.
 
-**What it costs.** Most pieces now wait in their sockets for the builder, and that wait must not be blamed on their readouts. So a readout counts as waited for only from when the slice's other pieces stop coming, and a hung one is noticed up to one fetch later. A slice that is called off has already been asked for whole, so its bytes are read and dropped. The sockets hold up to a quarter of a second of beam. Those are lent pages and take no memory, but they count towards the kernel's `tcp_mem`.
+**What it costs.** Most pieces now wait in their sockets for the builder, and that wait must not be blamed on their readouts. So each piece that is read takes up to 1 ms off the waits for the others, and a hung readout is noticed up to one fetch later. A slice that is called off has already been asked for whole, so its bytes are read and dropped. The sockets hold up to a quarter of a second of beam. Those are lent pages and take no memory, but they count towards the kernel's `tcp_mem`.
+
+**The first rule hid slow readouts from one another.** It restarted every wait at each answer. The tester of the speed changes narrowed 12 ports of 96, and 697 to 4,387 events went unexamined, against 0 and 319 before. With six narrow ports, residence passed 2 s in four fills of eight. Since each answer excuses only 1 ms, four such fills left 0 to 383 unexamined, with a worst residence of 755 ms. `TestSlowReadoutsDoNotHideOneAnother` shows the bug.
 
 ## What was thought to be control's change of leader
 

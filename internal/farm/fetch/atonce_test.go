@@ -67,3 +67,25 @@ func TestAPieceThatWaitsForItsBuilderIsNoLagOfItsReadout(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowReadoutsDoNotHideOneAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow = 12
+		f, asked := askOnLoopback(480, 1)
+		answer := func(readout int) { (&receiver{Fetcher: f, source: f.sources[readout]}).answered() }
+		for _, readout := range asked[slow:] {
+			time.Sleep(100 * time.Microsecond)
+			answer(readout)
+		}
+		for range 2 * timing.LagAfter / time.Millisecond {
+			time.Sleep(time.Millisecond)
+			f.ran()
+		}
+		for _, readout := range asked[:slow] {
+			answer(readout)
+		}
+		if lagging := f.Laggards(); len(lagging) != slow {
+			t.Errorf("of %d slow readouts, it reported %v", slow, lagging)
+		}
+	})
+}

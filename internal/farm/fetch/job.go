@@ -74,8 +74,8 @@ type Job struct {
 	partly  []int // the readouts that the first step did not ask for all their boards
 	waits   waits
 	span    span
-	// lastAnswer is when its newest piece had been read, by Fetcher.ran, if all readouts were asked at once.
-	lastAnswer time.Duration
+	// busyUntil is until when, by Fetcher.ran, its pieces have kept the builder busy. It is 0 unless all readouts are asked at once.
+	busyUntil time.Duration
 	// together means that this step asks the readouts of a machine at once. lastMachine is where it has got to.
 	together    bool
 	lastMachine int

@@ -200,7 +200,7 @@ func (r *receiver) answered() {
 	r.free(&s.granted[0])
 	s.lag.answered(r.ran(), s.granted[0].ranAt(), r.piece.Answer)
 	if r.window.asksAtOnce() {
-		s.granted[0].job.lastAnswer = r.ran()
+		s.granted[0].excuseOthers(r.ran())
 	}
 	s.granted = s.granted[1:]
 	s.oweFrom(time.Now())

@@ -16,12 +16,19 @@ func (f *Fetcher) ran() time.Duration {
 }
 
 // ranAt is when the wait for the request began, by that clock. That is the time of its grant, unless all readouts were asked at
-// once. Most pieces then wait for the builder, so a readout is waited for only from when the job's other pieces stop coming.
+// once. Most pieces then wait for the builder, so a readout is waited for only once the job's other pieces have been read.
 func (r *Request) ranAt() time.Duration {
-	if r.job.lastAnswer > 0 {
-		return max(r.at-r.stood, r.job.lastAnswer)
+	if r.job.busyUntil > 0 {
+		return max(r.at-r.stood, r.job.busyUntil)
 	}
 	return r.at - r.stood
+}
+
+// excuseOthers takes the time that this request's piece can have kept the builder busy off the waits of its job's others.
+// That time is bounded, or each slow readout's answer would hide the waits for the rest.
+func (r *Request) excuseOthers(now time.Duration) {
+	const mostForAPiece = time.Millisecond
+	r.job.busyUntil = min(r.ranAt()+mostForAPiece, now)
 }
 
 // waited is how long the request has held up its job, by that clock.
