@@ -13,6 +13,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -35,6 +36,7 @@ type handover struct {
 	state  atomic.Pointer[follower.State]
 	former *readout
 	holder *formerHolder
+	newest atomic.Pointer[link.Socket] // the former holder's end of its newest connection
 }
 
 type recordingSocket struct {
@@ -101,8 +103,12 @@ func newHandover(t *testing.T, writeOffAfter time.Duration, amend func(*follower
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	t.Cleanup(func() { stop(); running.Wait() })
+	serve := func(ctx context.Context, conn *link.Socket, in *wire.Reader, hello wire.Hello) error {
+		h.newest.Store(conn)
+		return h.former.serveBacklog(ctx, conn, in, hello)
+	}
 	running.Go(func() {
-		wire.Serve(ctx, l, old, env.Log, map[wire.Purpose]wire.Handler{wire.ForBacklog: h.former.serveBacklog})
+		wire.Serve(ctx, l, old, env.Log, map[wire.Purpose]wire.Handler{wire.ForBacklog: serve})
 	})
 	running.Go(func() { h.holder.watch(ctx) })
 	h.holder.news.Ask()
@@ -184,6 +190,32 @@ func TestTheWaitForAFormerHolderEnds(t *testing.T) {
 		h.awaitNothingElsewhere()
 		if whole, answer := h.fetch(ids.Range{First: 10, End: 100}); answer != wire.Sent || !slices.Equal(whole, ids.Of(ids.Range{First: 60, End: 100})) {
 			t.Errorf("%s: the answer is %v, with %v", name, answer, whole)
+		}
+	}
+}
+
+// On a slow link, probes time out behind the pieces that are being relayed. Here they fail at once, so that no time need pass.
+func TestOpenBugAFailedProbeGivesUpABacklogThatIsStillBeingSent(t *testing.T) {
+	h := newHandover(t, 0, func(s *follower.State) { s.Fills[0].Forced = true }) // as the next start forces it
+	h.former.intake.ordered.Store(true)
+	h.awaitAnswering(true)
+	probe := h.newest.Load()
+	first, rest := ids.Range{First: 10, End: 30}, ids.Range{First: 30, End: 50}
+	if whole, _ := h.fetch(first); !slices.Equal(whole, ids.Of(first)) {
+		t.Fatalf("while probes are answered, the holder sends %v", whole)
+	}
+	h.former.intake.ordered.Store(false)
+	h.must(probe.Close())
+	h.awaitAnswering(false)
+	h.must(h.sender.former.ask(t.Context(), h.holder.left(), wire.Grant{})) // the relay's own connection still works
+	whole, answer := h.fetch(rest)
+	openbug.Expect(t, answer == wire.Sent && len(whole) == 0, "a start gives up a backlog that a former holder is still sending over a slow link")
+}
+
+func (h *handover) awaitAnswering(want bool) {
+	for deadline := time.Now().Add(time.Minute); h.holder.answers(h.holder.left()) != want; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			h.Fatalf("the former holder still counts as answering: %v", !want)
 		}
 	}
 }
