@@ -36,7 +36,9 @@ They wait while the buffer, with the work in flight and 2 s of the live beam, wo
 
 The last cause took two tries. I first trusted the marks after a second's worth of results, but a rare protected stream can be absent from those too.
 
-The wait ends when a spill is 90% full, or when the buffer has reached no new low for 10 s. Without that, a hold on stage two would leave events on one disk for hours. A stop and the next start [do not wait with them](bugs/the-wait-for-room-held-up-the-next-fill.md).
+At first the wait ended only when a spill was 90% full. The tester of the floor then lost about 4,500 events to a second outage, where the old program had shed low-priority events and lost none. Beam comes first, so the mark is now a third, and a larger backlog sheds as it used to. An outage of two thirds of the spill is so always covered. The test of that mark changed with it: a spill that is half full no longer waits.
+
+The wait ends when a spill is a third full, or when the buffer has reached no new low for 10 s. Without that, a hold on stage two would leave events on one disk for hours. A stop and the next start [do not wait with them](bugs/the-wait-for-room-held-up-the-next-fill.md).
 
 ## What it costs
 

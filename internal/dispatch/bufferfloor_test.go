@@ -131,8 +131,16 @@ func TestSpilledEventsDoNotWaitForABufferThatIsNotEmptying(t *testing.T) {
 	}
 }
 
-func TestSpilledEventsDoNotWaitInASpillThatIsNearlyFull(t *testing.T) {
-	for spill, waits := range map[float64]bool{9.5: false, 20: true} {
+func TestSpilledEventsThatWaitLeaveRoomForASecondOutage(t *testing.T) {
+	r := afterOutage(15, 1.1)
+	r.run(12 * s)
+	if r.pauseFarm(10 * s); r.lost() > 0 {
+		t.Errorf("the spill would have covered each outage: %v", r)
+	}
+}
+
+func TestSpilledEventsWaitOnlyWhileMostOfTheSpillIsFree(t *testing.T) {
+	for spill, waits := range map[float64]bool{9.5: false, 20: false, 30: true} {
 		r := afterOutage(spill, 1)
 		r.fill = 0.55
 		if r.run(3 * s); (r.waiting() > 8.7) != waits {

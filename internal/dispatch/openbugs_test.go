@@ -48,11 +48,10 @@ func TestOpenBugNarrowFarmPortsAreBlamedOnSoundReadouts(t *testing.T) {
 }
 
 // Each outage takes two thirds of the spill. Prescales would empty it in between, but its events wait for stage two.
-func TestOpenBugSpilledEventsThatWaitLeaveNoRoomForASecondOutage(t *testing.T) {
-	r := afterOutage(15, 1.1)
-	if r.run(12 * s); r.lost() > 0 {
-		t.Fatalf("the spill does not cover one outage: %v", r)
+func TestOpenBugAnOutageThatTakesMuchOfTheSpillBringsPrescales(t *testing.T) {
+	r := afterOutage(15, 1.5)
+	if r.run(30 * s); r.lost() > 0 {
+		t.Fatalf("the spill does not cover the outage: %v", r)
 	}
-	r.pauseFarm(10 * s)
-	openbug.Expect(t, r.lost() > 0, "a second outage is dead time, because the events of the first still wait in the spill")
+	openbug.Expect(t, r.dropped > 0, "spilled events wait for room in the buffer only while they take under a third of the spill")
 }

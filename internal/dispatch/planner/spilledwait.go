@@ -6,8 +6,9 @@ package planner
 import "time"
 
 const (
-	// spillPressed is the fill of a spill from which its events wait no longer.
-	spillPressed = 0.9
+	// spillPressed is the fill of a spill from which its events wait no longer. The rest is kept for the next outage,
+	// since beam comes before low-priority events.
+	spillPressed = 1.0 / 3
 	// Stage two frees whole segments, so the live beam needs room of its own for betweenFreeings.
 	betweenFreeings = 2 * time.Second
 	// waitInVain is how long spilled events wait without the buffer reaching a new low.
