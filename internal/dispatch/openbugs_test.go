@@ -49,7 +49,7 @@ func TestOpenBugNarrowFarmPortsAreBlamedOnSoundReadouts(t *testing.T) {
 
 // Each outage takes two thirds of the spill. Prescales would empty it in between, but its events wait for stage two.
 func TestOpenBugAnOutageThatTakesMuchOfTheSpillBringsPrescales(t *testing.T) {
-	r := afterOutage(15, 1.5)
+	r := afterOutage(15, 1.1)
 	if r.run(30 * s); r.lost() > 0 {
 		t.Fatalf("the spill does not cover the outage: %v", r)
 	}
