@@ -208,6 +208,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [the-cost-of-an-event.md](the-cost-of-an-event.md): What an event costs 480 readouts and their generators.
 - [the-farms-share.md](the-farms-share.md): The farm's and the stores' share of the cost.
 - [whose-tail.md](whose-tail.md): How much of the tail is Kestrel's own?
+- [riding-out-a-stall.md](riding-out-a-stall.md): Riding out a stall.
 
 ## Bugs
 
@@ -553,3 +554,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [the-buffer-ran-full-behind-stage-one.md](bugs/the-buffer-ran-full-behind-stage-one.md): The buffer ran full although early prescales would have held it (Y3).
 - [the-guards-trusted-an-old-or-unknown-load.md](bugs/the-guards-trusted-an-old-or-unknown-load.md): The guards trusted an old or unknown load, and `node absent` took a backlog.
 - [the-prescales-mark-ignored-packing.md](bugs/the-prescales-mark-ignored-packing.md): The prescales' mark ignored packing (Y4).
+- [a-prescale-that-relieved-nothing.md](bugs/a-prescale-that-relieved-nothing.md): A prescale that relieved nothing.
+- [a-returning-dispatcher-flipped-a-menu-back.md](bugs/a-returning-dispatcher-flipped-a-menu-back.md): A returning dispatcher flipped a menu back.
+- [a-successors-backlog-slowed-its-oldest-slices.md](bugs/a-successors-backlog-slowed-its-oldest-slices.md): A successor's backlog slowed its oldest slices.
+- [the-wait-for-room-held-up-the-next-fill.md](bugs/the-wait-for-room-held-up-the-next-fill.md): The wait of spilled events for room held up the next fill.
+- [waiting-spilled-events-left-no-room-for-a-second-outage.md](bugs/waiting-spilled-events-left-no-room-for-a-second-outage.md): Spilled events that waited left no room for a second outage.

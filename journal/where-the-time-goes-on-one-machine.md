@@ -6,6 +6,62 @@
 
 Two kinds of virtual machine were used. The **Xeon** is an Emerald Rapids with AVX-512. The **EPYC** is a Zen 3 without it, and was a fresh machine for each series, so only fills of one series can be compared closely. Every fill had a new seed, and its stores on the disk.
 
+## The latest table
+
+This is `fan-in-faults.yaml` at 112,000 events/s on an EPYC whose host took nothing, with `be291574`. It is the second of three fills, whose worst residences were 984, 919 and 1,017 ms. Beside it is `97425caf` at 101,000 on another EPYC, from before the changes below. The later sections are of the round before.
+
+| | `97425caf` | `be291574` | The limit, and how it was counted |
+|---|---|---|---|
+| Rate | 101,000, which failed; 91,000 passed one fill of two | 112,000, or **67% of the limit** | 167,000, by the memory's bandwidth. The cores would allow 211,000 |
+| CPU-s/GB | 2.22 | 1.95 | 1.27, for only the passes that the workload demands |
+| Of that: farm; readouts; generators; stores; control | 1.00; 0.65; 0.36; 0.14; 0.07 | 0.96; 0.48; 0.34; 0.10; 0.07 | |
+| A typical slice, ms | 387 | 322 | About 200, counted as in the older table |
+
+| Phase, in ms: typical; slowest 1%; worst | `97425caf` | `be291574` |
+|---|---|---|
+| From the slice's first collision until it is given out | 93; 401; 871 | 111; 391; 507 |
+| From there until half of the readouts have sent | 73; 217; 296 | 68; 192; 245 |
+| Until 90% have | 128; 337; 430 | 95; 263; 426 |
+| Until the last has | 140; 361; 452 | 111; 285; 438 |
+| Judging | 33; 126; 206 | 37; 100; 140 |
+| Writing to two stores | 83; 264; 344 | 54; 175; 262 |
+| All | 387; 921; 1,295 | 322; 715; 918 |
+| **Cores:** computing; in the kernel, mostly sending and waking; idle | 15.6; 11.2; 4.3 | 16.1; 9.7; 5.3 |
+| Of the idle ones, for lack of work | 0.1 | 0.9 |
+| The disk wrote, MB/s | 829 | 668 |
+
+**Why the last were last.** The long tail of a fetch is 16 ms, and its last readout is one that the builder comes to last. Of the 14 slowest slices, seven met the loss of a rack or the dispatcher's hang, and waited up to 510 ms to be given out. The other seven came in the beam's last two seconds, when a new leader's orders and the stop's reach all readouts.
+
+### What each change gains
+
+| Change | By itself |
+|---|---|
+| [Builders acknowledge a piece once](a-readouts-packets.md) | 12% of the readouts |
+| [Cheaper drawing, and scans with vectors](the-cost-of-an-event.md) | 17% of the generators on the Xeon, and little on the EPYC; 3 to 6% of the readouts |
+| [Large parcels are always packed](the-farms-share.md) | 28% of the disk's bytes |
+| [All readouts are asked at once](asking-all-readouts-at-once.md) | 4% of the site with no faults, and 1 to 2% with them |
+| A mark for 16,384 events, not 8,192 | 3 to 4% of the site, as below |
+
+Marks come every 100 ms at least, so at 112,000 events/s the last change only takes them from 73 ms to that. The two took turns at that rate, on `6af37d1c`. Near the limit the saved processor time is again worth more than the longer wait.
+
+| Events to a mark | Passed | Median residence, ms | Worst | CPU-s/GB |
+|---|---|---|---|---|
+| 8,192 | 1 of 3; the first lost 1.5 cores to the host | 770; 303; 303 | 1,688; 932; 1,201 | 1.97; 1.95; 1.94 |
+| 16,384 | 3 of 3 | 352; 352; 336 | 871; 909; 883 | 1.86; 1.91; 1.86 |
+
+An earlier try of that pair, at 113,000, met a host that took 5 to 19 cores. The fill that lost five had no dead time. Those that lost 6.5, 10 to 11 and 19 had 10%, 22 to 40% and 95%.
+
+### What stands in the way now
+
+- **The farm's 0.95 CPU-s/GB is half of the cost, and hardly fell on the EPYC.** Most of it is the kernel's copy from the socket, verifying and judging, all of which wait for memory.
+- **The idle cores are no reserve.** [Filling them](asking-all-readouts-at-once.md#filling-the-idle-cores-gains-nothing) makes each byte dearer by as much.
+- **A hung dispatcher costs 500 to 670 ms at this rate,** and the site has about a twentieth to spare for catching up. That sets the worst residence.
+- **Two steps carry under twice the rate,** since [half of their cost does not depend on the bytes](the-farms-share.md), and at low levels a readout [costs more](the-cost-of-an-event.md#two-steps) than with whole events.
+
+### The doubt about the round before
+
+Its last fills could not rule out a regression against `52283076`. There was none. On a quiet Xeon, whose disk set a roofline of 234,000, `52283076` and `97425caf` both passed at 110,000 and at 130,000, with worst residences of 617 and 841 ms against 673 and 720. On an EPYC at 91,000 they passed one fill of three and one of two, and the newer cost about 6% less.
+
 ## Where we began
 
 These fills of `52283076` ran on a quiet Xeon. The aim of 100,000 events/s, which [had been missed](riding-through-faults.md) on busy EPYCs, was already met there.
