@@ -149,6 +149,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [checking-summaries.md](checking-summaries.md): How the checker, the audit and the simulation know the right summary, and how its cost is measured.
 - [contents-alarm.md](contents-alarm.md): Telling a board whose data has changed from the luminosity, busy bursts and chance.
 - [live-histograms.md](live-histograms.md): Histograms that travel apart from the menu, tables that no line computes, and what they cost.
+- [the-floor-and-the-faster-path.md](checks/the-floor-and-the-faster-path.md): Tests of the ladder's floor, the faster data path, spares and guards.
 
 ## Speed and scale
 
