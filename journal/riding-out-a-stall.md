@@ -59,3 +59,5 @@ The last row is why a stall that takes residence past about 0.9 s still has its 
 - **A starved machine serves all its grants at once,** so the oldest events wait for the whole queue. A shortfall of 0.9 s then gives a residence of about 1.65 s, and the work on events that are given up is wasted. Sending the oldest first was not tried.
 - **Building in two steps makes such a stall worse.** With 0.29, 0.8 and 0.53 of the beam in three seconds, the site lost 1.8% of a short fill with no ladder, and 12% with it. The floor still takes that step at 65% of the memory. In the model a message costs little, so a real machine may gain more from the larger slices.
 - **A second stall can meet the backlog of the first,** when 0.8 s of beam is in flight. No machine is probed while prescales last. Both are expected failures in `cases_test.go`.
+
+The rejected designs are in `c9e2f87c`, `6ace2772` and `844c49ab`, behind switches.

@@ -251,16 +251,25 @@ func TestAStragglerMayBeParkedInABufferThatIsOverHalfFull(t *testing.T) {
 }
 
 func TestTheBuffersLevelRisesInTimeAndFallsToZero(t *testing.T) {
-	m := newRig(small(2, len(charmPrescales), 10, 0).with(func(sh *shape) { sh.fillIn = 0.025 }))
+	if m := riseAndFall(t, 10); m.early > 0 {
+		t.Error(m)
+	}
+}
+
+// riseAndFall holds stage two for a minute, on a farm that carries so many times the beam.
+func riseAndFall(t *testing.T, farm float64) *rig {
+	t.Helper()
+	m := newRig(small(2, len(charmPrescales), farm, 0).with(func(sh *shape) { sh.fillIn = 0.025 }))
 	for m.now < 60*s {
 		if m.run(10 * ms); m.Ladder().Level > 0 && (m.fill <= shedAbove || m.Loads()[0].Resource != model.BufferResource) {
 			t.Fatalf("the level rose without cause: %v", m)
 		}
 	}
 	m.fillOut = 0.05
-	if m.run(30 * s); m.peakFill > 0.86 || m.Ladder().Level != 0 || m.early > 0 {
+	if m.run(30 * s); m.peakFill > 0.86 || m.Ladder().Level != 0 {
 		t.Error(m)
 	}
+	return m
 }
 
 // Stage two keeps up once 45% of the low-priority stream is dropped.

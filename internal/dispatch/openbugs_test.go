@@ -55,3 +55,19 @@ func TestOpenBugAnOutageThatTakesMuchOfTheSpillBringsPrescales(t *testing.T) {
 	}
 	openbug.Expect(t, r.dropped > 0, "spilled events wait for room in the buffer only while they take under a third of the spill")
 }
+
+func TestOpenBugAHalfBusyFarmPrescalesEarlyWhileStageTwoIsHeld(t *testing.T) {
+	openbug.Expect(t, riseAndFall(t, 2).early > 0, "a buffer over 70% brings early prescales even if stage two cannot use the time that they free")
+}
+
+func TestOpenBugASiteThatComesBackSlowerKeepsMoreEventsInFlight(t *testing.T) {
+	forSeeds(t, "with a new dispatcher", medium, func(t *testing.T, r *rig) {
+		r.hidden, r.ports[0].speed = 0.5, 0.15
+		r.pauseFarm(300 * ms)
+		r.takeOver()
+		r.run(100 * ms)
+		first := r.inFlight()
+		r.run(1100 * ms)
+		openbug.Expect(t, r.inFlight() > 0.8*first, "its bytes in flight fall within a second, but not its events")
+	})
+}

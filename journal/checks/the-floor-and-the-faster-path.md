@@ -28,8 +28,8 @@ The nearest packages' tests caught 27 of 39 errors that were planted in the new 
 
 | Change | Verdict |
 |---|---|
-| `TestTheBuffersLevelRisesInTimeAndFallsToZero` has a farm five times as large | **Weaker.** The original fails, since a half-busy farm now prescales early at 70% |
-| `TestASiteThatComesBackSlower…` counts bytes in flight, not events | **Weaker.** The original fails on all three seeds, with about 7,600 events against 4,452 |
+| `TestTheBuffersLevelRisesInTimeAndFallsToZero` has a farm five times as large | **Weaker.** The original fails, since a half-busy farm now prescales early at 70%. It is back, with only that check as an expected failure |
+| `TestASiteThatComesBackSlower…` counts bytes in flight, not events | **Weaker.** The original fails on all three seeds, with about 7,600 events against 4,452. It is back as an expected failure |
 | Two tests that a full buffer sheds nothing while it is steady or emptying are gone | A deliberate reversal. The replacements are strict for the new rule |
 | `TestRule4TheLevelIsComputed` demands the top level where none carries the beam | A deliberate reversal, with a check of dead time added |
 | The model's case "one recovers while others follow" | Added with a limit, and then made an expected failure |
