@@ -71,3 +71,13 @@ func TestOpenBugASiteThatComesBackSlowerKeepsMoreEventsInFlight(t *testing.T) {
 		openbug.Expect(t, r.inFlight() > 0.8*first, "its bytes in flight fall within a second, but not its events")
 	})
 }
+
+// inFlight is the events of the attempts on which IDs depend.
+func (r *rig) inFlight() (events float64) {
+	for _, a := range r.attempts {
+		if !a.takenBack {
+			events += float64(a.slice.Len())
+		}
+	}
+	return events
+}

@@ -4,7 +4,7 @@ Four testers, all models, each tried one group of changes that they had not writ
 
 ## Finds that are open
 
-The README describes how each shows. These causes come from reading or from one trace. The first four have no expected-failure test.
+The README describes how each shows. These causes come from reading or from one trace. The first three have no expected-failure test.
 
 | Find | Cause |
 |---|---|
