@@ -256,12 +256,12 @@ func TestTheBuffersLevelRisesInTimeAndFallsToZero(t *testing.T) {
 	}
 }
 
-// riseAndFall holds stage two for a minute, on a farm that carries so many times the beam.
+// riseAndFall holds stage two for a minute, on a farm that carries so many times the beam. The caller judges early prescales.
 func riseAndFall(t *testing.T, farm float64) *rig {
 	t.Helper()
 	m := newRig(small(2, len(charmPrescales), farm, 0).with(func(sh *shape) { sh.fillIn = 0.025 }))
 	for m.now < 60*s {
-		if m.run(10 * ms); m.Ladder().Level > 0 && (m.fill <= shedAbove || m.Loads()[0].Resource != model.BufferResource) {
+		if m.run(10 * ms); m.early == 0 && m.Ladder().Level > 0 && (m.fill <= shedAbove || m.Loads()[0].Resource != model.BufferResource) {
 			t.Fatalf("the level rose without cause: %v", m)
 		}
 	}
