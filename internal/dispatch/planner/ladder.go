@@ -46,9 +46,9 @@ type ladder struct {
 	steps      []step
 	at         int // the step in use
 	// last is the boards of the slow readouts, which the lowest step fetches last.
-	// probe finds out when those readouts have recovered.
-	last  parcel.Set
-	probe probe
+	// probes find out when their machines have recovered.
+	last   parcel.Set
+	probes []probe
 	// usualRate is the beam's rate before any lull, and the lull counts as one until lullEnds.
 	usualRate float64
 	lullEnds  time.Duration
@@ -236,7 +236,7 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 		l.overloaded = l.overloaded && pl.carries(step{}) < pl.rate
 	}
 	switch {
-	case pl.retrying(now, b, whole), !l.overloaded:
+	case pl.retrying(now, b, whole), !l.overloaded, X("nopre"), X("late") && !losing && b.reach <= mostBacklog*b.room && pl.capacity.bottleneck().kind == "readout", X("nostart") && !losing && pl.beyondRelief():
 		l.at = 0
 	case !losing && b.reach <= mostBacklog*b.room && whole > pl.rate*(1+2*tolerance): // nothing is shed only to make a backlog shrink faster
 		l.at = 0

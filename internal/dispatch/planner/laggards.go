@@ -119,7 +119,7 @@ func (pl *Planner) surveyLaggards(now time.Duration) {
 	t, machines := pl.timing, &pl.capacity.machines
 	for i := range machines.all {
 		m := &machines.all[i]
-		m.lagging, m.standsOut, m.holdsUp, m.sending = 0, false, false, 0
+		m.lagging, m.standsOut, m.holdsUp, m.drags, m.sending = 0, false, false, false, 0
 	}
 	// A readout that only answers late sends whatever it is asked for, which says nothing of its capacity.
 	delayed := pl.waits.provenDelay() > standsOutAfter/2
@@ -139,6 +139,7 @@ func (pl *Planner) surveyLaggards(now time.Duration) {
 		// One late packet keeps one builder waiting, and a queue keeps most of them.
 		widely := l.singledOut >= min(pl.capacity.builders, float64(pl.flying))/4
 		m.holdsUp = m.holdsUp || widely && l.waited > t.Patience+2*pl.waits.provenDelay() && !m.crowded()
+		m.drags = m.drags || m.holdsUp && now-l.sent <= lagMemory(t)/2
 		if m.lagging = max(m.lagging, l.waited); delayed || l.beganWithPause || l.waited < pl.leastLag(m) {
 			continue
 		}

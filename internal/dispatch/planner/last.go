@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -38,13 +39,23 @@ func (pl *Planner) addSlowReadouts(b backlog) (added bool) {
 		least = pausedBacklog
 	}
 	behind := pl.behind(b, least) && !pl.spills.absorbs
+	for i := range c.machines.all {
+		m := &c.machines.all[i]
+		if X("drag") && m.drags && m.last == 0 && (behind || X("more") && !l.last.Empty() || X("early") && b.reach > 0.375*b.room|| X("now")) {
+			spared := m.boards.Minus(l.declared.Start)
+			if more := l.last.Union(spared); 2*spared.Len() > m.boards.Len() && float64(more.Len()) <= mostLast*float64(c.machines.boards) {
+				pl.setLast(more)
+				added = true
+			}
+		}
+	}
 	for _, limit := range c.limits {
 		m := &c.machines.all[limit.machine]
-		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= pl.rate {
+		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= pl.rate*map[bool]float64{false: 1, true: 1.1}[X("all")] {
 			continue
 		}
 		scarcest := c.seconds(limit, wholeEvent)*pl.carries(step{}) >= 1-tolerance && limit.resource == c.bottleneck()
-		if measured := behind && m.sending > 0; !measured && (!l.overloaded || !scarcest) {
+		if measured := behind && m.sending > 0; !measured && (!l.overloaded || !scarcest && !X("all")) {
 			continue
 		}
 		spared := m.boards.Minus(l.declared.Start)
@@ -80,11 +91,15 @@ func (pl *Planner) assumeSlow() {
 
 // setLast sets the boards that are fetched last.
 func (pl *Planner) setLast(boards parcel.Set) {
-	pl.ladder.last = boards
-	for i := range pl.capacity.machines.all {
-		m := &pl.capacity.machines.all[i]
-		m.last = m.shareOf(boards)
+	l, all := &pl.ladder, pl.capacity.machines.all
+	l.last = boards
+	for i := range all {
+		was := all[i].last
+		if all[i].last = all[i].shareOf(boards); was == 0 && all[i].last > 0 {
+			l.probes = append(l.probes, probe{machine: i, ends: pl.ticked + pl.timing.Park/2})
+		}
 	}
+	l.probes = slices.DeleteFunc(l.probes, func(p probe) bool { return all[p.machine].last == 0 })
 }
 
 // shareOf is the share of the machine's boards that are among the given ones.

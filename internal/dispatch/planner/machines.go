@@ -34,6 +34,8 @@ type machine struct {
 	lagging time.Duration
 	// holdsUp means that many builders wait for it, for far longer than they did while the site kept up. It may have paused, or have a queue.
 	holdsUp bool
+	// drags means that it does so although it sends, so it has not just paused.
+	drags bool
 	// standsOut means that this wait looks like a queue, and not like a delay. sending is then the whole events a second
 	// that builders receive from it, or 0 if that is not known.
 	standsOut bool

@@ -127,12 +127,15 @@ func (pl *Planner) Tick(now, elapsed time.Duration, builders float64, open int) 
 	pl.surveyLaggards(now)
 	c.delay = pl.waits.provenDelay()
 	c.tick(elapsed, pl.flow.typical, builders, b.unfinished > 0 || open > 0, pressed, pl.ladder.overloaded)
+	if X("stale") { pl.dropStale() } //X
 	pl.farmSpeed.follow(c, elapsed)
 	pl.sharedBusy = c.sharedBusy()
 	pl.sliceSize.follow(pl.flow.pace, elapsed, !pressed && !pl.ladder.short)
 	pl.followCalm(elapsed, !pressed && !pl.ladder.short && !pl.ladder.overloaded)
 	pl.steerBuffer(now, open)
 	pl.floor.follow(t, now, elapsed, pl.gauges(), len(pl.ladder.levels))
+	defer pl.xtrace(now) //X
+	if X("noladder") { return } //X
 	if c.builders > 0 { // no step would help a site that has no builder
 		pl.climb(now, elapsed, b)
 	}

@@ -24,6 +24,7 @@ const sharedBusyAbove = 0.6
 // queues means that the slice would go to a builder which has work already.
 func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 	c, f, longest := &pl.capacity, &pl.flow, pl.timing.Park
+	if X("nowin") { return true } //X
 	if pl.onlyLacksProcessors() {
 		return pl.flying < leastInFlight || pl.building() < pl.buildingWindow() && pl.inFlight.events < mostWindows*pl.buildingWindow()
 	}
@@ -54,7 +55,10 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 		elsewhere = min(f.typical-f.waited, max(longest/2, pl.timing.SliceTime()+f.writing))
 	}
 	elsewhere = max(elsewhere, min(f.calm-pl.delay(), f.typical-f.waited)) // what a calm attempt takes is no queue
+	wide := X("wide") && pl.beyondRelief()
 	for _, l := range c.limits {
+		if wide && l.kind == "readout" && c.machines.all[l.machine].firstStep() > 0.5 { continue }
+		if X("wlast") && l.kind == "readout" && c.machines.all[l.machine].last > 0 { continue }
 		var allowed time.Duration
 		switch l.resource {
 		case theFarm:
@@ -70,6 +74,7 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 			return false
 		}
 	}
+	if wide { return true }
 	// Results that keep coming, later and later, show a queue before its limit is measured. Whatever joins it is built at the present step.
 	if !pl.ladder.overloaded && f.waited+f.writing > pl.timing.Patience/8 && c.flowing() && !pl.belowWindow(leastEarlyWindow) {
 		return pl.inFlight.events < min(c.eventsPerS(), pl.trend.eventsPerS())*(longest+pl.delay()+max(f.typical-f.waited-f.writing, 0)).Seconds()
@@ -81,6 +86,7 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 // belowWindow reports whether less is in flight than so many times what a calm site has, while no readout is seen to send steadily
 // from a long queue. What was last delivered must then hold nothing back, since it would only confirm itself.
 func (pl *Planner) belowWindow(times float64) bool {
+	if X("lw") { times *= 1.5 }
 	calm := max(pl.flow.calm, pl.Inherited())
 	queues := func(m machine) bool { return m.standsOut && m.lagging > calm*3/4 }
 	return pl.inFlight.events < times*pl.rate*calm.Seconds() && !pl.SharesBusyProcessors() && !slices.ContainsFunc(pl.capacity.machines.all, queues)

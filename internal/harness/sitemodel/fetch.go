@@ -113,6 +113,7 @@ func (l *source) sendNext() {
 	from.compute(sending, func() {
 		l.wire.use(bytes, nil, passed)
 		p.sending = from.wire.use(bytes/group, nil, func() {
+			from.lent(p.Range.First)
 			p.fetched += bytes
 			l.outcome.sent(p.attempt, bytes)
 			passed()
