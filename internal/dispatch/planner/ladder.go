@@ -236,7 +236,7 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 		l.overloaded = l.overloaded && pl.carries(step{}) < pl.rate
 	}
 	switch {
-	case pl.retrying(now, b, whole), !l.overloaded, X("nopre"), X("late") && !losing && b.reach <= mostBacklog*b.room && pl.capacity.bottleneck().kind == "readout", X("nostart") && !losing && pl.beyondRelief():
+	case pl.retrying(now, b, whole), !l.overloaded, X("nopre"), X("late") && !losing && b.reach <= mostBacklog*b.room && pl.capacity.bottleneck().kind == "readout", X("nostart") && pl.floor.rises == 0 && pl.beyondRelief():
 		l.at = 0
 	case !losing && b.reach <= mostBacklog*b.room && whole > pl.rate*(1+2*tolerance): // nothing is shed only to make a backlog shrink faster
 		l.at = 0
@@ -281,6 +281,7 @@ func (pl *Planner) outgrowsMemory(b backlog, shortfall float64, lasted time.Dura
 
 // behind reports whether the backlog reaches back over a share of the memory, and is well beyond what the site has in flight when calm.
 func (pl *Planner) behind(b backlog, share float64) bool {
+	if p := XF("pat"); p > 0 && pl.ladder.last.Empty() && b.unfinished < p*pl.rate { return false }
 	usual := max(calmBacklogs*pl.flow.calm.Seconds(), 1.5*pl.delay().Seconds())
 	share = max(share, min(calmReaches*pl.flow.calm.Seconds()/pl.timing.Buffer.Seconds(), sureBacklog))
 	return b.reach > share*pl.inWholeMemory(b).room && b.unfinished > min(pl.rate*usual, sureBacklog*b.room)

@@ -66,7 +66,7 @@ func (l *lag) note(t timing.Timing, now time.Duration, report wire.Laggard, amon
 		since := now - min(report.Waited, timing.LagAfter+t.NoteEvery())
 		*l = lag{since: since, heard: now, steadySince: since, sent: since, standsOutUntil: since, usefulUntil: since}
 	}
-	l.beganWithPause = l.beganWithPause || l.sent == l.since && now-l.since > min(timing.LagAfter+2*t.NoteEvery(), lagMemory(t))
+	l.beganWithPause = l.beganWithPause || l.sent == l.since && min(now-l.since, map[bool]time.Duration{true: report.Waited, false: time.Hour}[X("pf")]) > min(timing.LagAfter+2*t.NoteEvery(), lagMemory(t))
 	// Each builder's first report may count bytes that came before the readout began to lag.
 	if report.Records > 0 && now-l.since > timing.LagAfter+t.NoteEvery() {
 		if now-l.sent > t.Patience {

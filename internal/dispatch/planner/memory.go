@@ -190,7 +190,7 @@ func (pl *Planner) FeasibleFrom(now time.Duration) uint64 {
 	switch {
 	case pl.spills.keepsUp() && pl.spills.absorbs:
 		from = pl.run.IDAt(now - t.Live + lead)
-	case pl.ladder.overloaded && now < m.losingUntil && !math.IsInf(m.room, 1):
+	case !X("nofeas") && (!X("feas") || now-m.losingSince > t.Buffer/2) && pl.ladder.overloaded && now < m.losingUntil && !math.IsInf(m.room, 1):
 		from = pl.filledFrom(giveUpTo) + pl.since(now-lead)
 	default:
 		return pl.InMemoryFrom(now)

@@ -70,6 +70,7 @@ type Planner struct {
 	rate, sharedBusy float64
 	// tookOver means that the beam had begun long before the first Tick.
 	tookOver bool
+	xnext time.Duration //X
 
 	// This is what it has measured.
 	capacity  capacity
@@ -134,6 +135,7 @@ func (pl *Planner) Tick(now, elapsed time.Duration, builders float64, open int) 
 	pl.followCalm(elapsed, !pressed && !pl.ladder.short && !pl.ladder.overloaded)
 	pl.steerBuffer(now, open)
 	pl.floor.follow(t, now, elapsed, pl.gauges(), len(pl.ladder.levels))
+	if X("nofloor") { pl.floor = floor{} } //X
 	defer pl.xtrace(now) //X
 	if X("noladder") { return } //X
 	if c.builders > 0 { // no step would help a site that has no builder

@@ -29,7 +29,7 @@ func SliceEvents(sliceBytes int, eventBytes, eventJudgingNs float64) uint64 {
 }
 
 // enlarged is how many times as many events a slice has, if it fetches so much of their bytes. Its messages cost the same.
-func enlarged(fetched float64) float64 { return min(max(fetchedTarget/fetched, 1), mostEnlarged) }
+func enlarged(fetched float64) float64 { if X("noenl") { return 1 }; return min(max(fetchedTarget/fetched, 1), mostEnlarged) }
 
 // sizer learns what events weigh and cost, and sizes slices by it.
 type sizer struct {

@@ -114,6 +114,7 @@ func (pl *Planner) Bytes(s *Slice) float64 {
 
 // Give records that a slice has been given out. Unless it is a trial, on which no ID depends, it is in flight from now on.
 func (pl *Planner) Give(now time.Duration, s *Slice, trial bool) {
+	pl.xpace(now, s)
 	if pl.paceCatchUp(now, s); !trial {
 		pl.Count(s, 1)
 	}

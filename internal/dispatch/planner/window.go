@@ -55,6 +55,15 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 		elsewhere = min(f.typical-f.waited, max(longest/2, pl.timing.SliceTime()+f.writing))
 	}
 	elsewhere = max(elsewhere, min(f.calm-pl.delay(), f.typical-f.waited)) // what a calm attempt takes is no queue
+	if XF("pace") > 0 && now < pl.xnext { return false }
+	if k := XF("k"); k > 0 && f.calm > 0 && pl.rate > 0 {
+		cost := pl.inFlight.events
+		if X("cost") { cost = pl.inFlight.fetching(0) }
+		if X("cost2") { cost = (cost + pl.inFlight.fetching(0))/2 }
+		if X("wide") && pl.beyondRelief() { k *= 2 }
+		if cost >= k*pl.rate*max(f.calm, pl.Inherited()).Seconds() { return false }
+		if X("only") { return true }
+	}
 	wide := X("wide") && pl.beyondRelief()
 	for _, l := range c.limits {
 		if wide && l.kind == "readout" && c.machines.all[l.machine].firstStep() > 0.5 { continue }
@@ -86,6 +95,7 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 // belowWindow reports whether less is in flight than so many times what a calm site has, while no readout is seen to send steadily
 // from a long queue. What was last delivered must then hold nothing back, since it would only confirm itself.
 func (pl *Planner) belowWindow(times float64) bool {
+	if X("hq") && slices.ContainsFunc(pl.capacity.machines.all, func(m machine) bool { return m.drags }) { return false }
 	if X("lw") { times *= 1.5 }
 	calm := max(pl.flow.calm, pl.Inherited())
 	queues := func(m machine) bool { return m.standsOut && m.lagging > calm*3/4 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"fmt"
 	"os"
+"sync"
 "slices"
 	"strings"
 	"time"
@@ -50,4 +51,25 @@ func (pl *Planner) dropStale() {
 		hidden := m.last > 0 || pl.step().early && m.firstStep() < 0.5
 		return l.kind == "readout" && !hidden && l.unmet > 0.25 && m.lagging < pl.timing.Patience && m.waited < c.machines.waited/4
 	})
+}
+
+var xf sync.Map
+
+func XF(k string) float64 {
+	if v, ok := xf.Load(k); ok { return v.(float64) }
+	var v float64
+	for _, p := range strings.Split(xs, ",") { fmt.Sscanf(p, k+"=%g", &v) }
+	xf.Store(k, v)
+	return v
+}
+
+func (pl *Planner) xpace(now time.Duration, s *Slice) {
+	p := XF("pace")
+	if p == 0 || pl.rate == 0 { return }
+	var sec float64
+	for _, l := range pl.capacity.limits {
+		if l.kind == "readout" { sec = max(sec, pl.capacity.seconds(l, s.each.times(float64(s.Events)))) }
+	}
+	sec = min(sec/p, float64(s.Events)/pl.rate/XF("minp"))
+	pl.xnext = max(pl.xnext, now-tickEvery) + time.Duration(sec*1e9)
 }

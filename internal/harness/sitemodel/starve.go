@@ -13,9 +13,9 @@ func Starve(machine int, shares ...float64) Action {
 	return func(w *world) {
 		p := w.ports[machine]
 		w.note("%s can send %.2f of the beam", p.node.Name(), shares)
-		need := w.Rate * p.share * (w.Costs.Send + w.Costs.Message).Seconds() / (1 - p.cores.crowding)
+		need := w.Rate * p.share * float64(w.EventBytes) / w.ReadoutPort
 		for i, share := range shares {
-			w.after(time.Duration(i)*time.Second, func() { p.cores.scale(need*share, time.Second) })
+			w.after(time.Duration(i)*time.Second, func() { p.wire.scale(need*share, time.Second) })
 		}
 		var b float64 //X
 		for _, sh := range shares { b = max(0, b+1-sh); if machine >= 105 { w.outcome.XS = max(w.outcome.XS, b) } } //X

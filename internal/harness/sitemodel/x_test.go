@@ -19,8 +19,8 @@ func TestX(t *testing.T) {
 	ramp := measured(200_000, 0.9, 6*s)
 	ramp.Ramp = 12 * s
 	one := func(m int, sh ...float64) Fill {
-		f := onCrowdedHosts(200_000, time.Duration(7+len(sh))*s, Fault{4 * s, Starve(m, sh...)})
- f.Ramp = 2 * s
+		f := onCrowdedHosts(100_000, time.Duration(7+len(sh))*s, Fault{3500 * ms, Starve(m, sh...)})
+ f.Ramp = 3*s
  return f
 	}
 	cases := []struct {
@@ -29,7 +29,7 @@ func TestX(t *testing.T) {
 	}{
 		{"m200", measured(200_000, 0.9, 20*s)}, {"m100", measured(100_000, 0.7, 20*s)}, {"m60", measured(60_000, 0.5, 20*s)}, {"ramp", ramp}, {"n100", onCrowdedHosts(100_000, 20*s, Fault{0, KeepStarving(104, 0.7)})}, {"n200", onCrowdedHosts(200_000, 20*s, Fault{0, KeepStarving(104, 0.9)})},
 		{"o.5x1", one(40, .5)}, {"o.3x1", one(40, .3)}, {"o.7x2", one(40, .7, .7)}, {"o.8x3", one(40, .8, .8, .8)},
-		{"l.5x4", one(40, .5, .5, .5, .5)}, {"l.3x4", one(40, .3, .3, .3, .3)}, {"s.7x3", one(118, .7, .7, .7)}, {"s.5x2", one(118, .5, .5)},
+		{"l.5x4", one(40, .5, .5, .5, .5)}, {"l.3x4", one(40, .3, .3, .3, .3)}, {"s.7x3", one(118, .7, .7, .7)}, {"s.mix", one(118, .29, .8, .53)}, {"s.4x2", one(118, .4, .4)}, {"l.mix", one(40, .56, .4, .9)}, {"s.5x2", one(118, .5, .5)},
 		{"one", onCrowdedHosts(200_000, 13*s, Fault{6 * s, StarveAsMeasured(120, 0.9)})},
 		{"bug", onCrowdedHosts(200_000, 14*s, Fault{7 * s, SlowAReadout(100, 0.15, 1500*ms)})},
 		{"cores", fill(cores(40_000), 11*s, Fault{5 * s, TakeCores(3, s)})},
