@@ -151,7 +151,7 @@ func (pl *Planner) InMemoryFrom(now time.Duration) uint64 {
 // filledFrom is the ID from which the events up to the head fill so much of the fullest memory, less the margin.
 func (pl *Planner) filledFrom(share float64) uint64 {
 	head := pl.run.All().End
-	if m := &pl.memory; pl.ladder.short && pl.ticked < m.losingUntil && pl.ticked-m.losingSince > pl.timing.Buffer/2 {
+	if m := &pl.memory; !X("nomargin") && (!X("spent") || pl.ladder.spent) && pl.ladder.short && pl.ticked < m.losingUntil && pl.ticked-m.losingSince > pl.timing.Buffer/2 {
 		share -= lastingMargin + min(mostMargin, float64(pl.sizer.fetching)/float64(pl.timing.Buffer))
 	}
 	if math.IsInf(pl.memory.room, 1) {
@@ -190,7 +190,7 @@ func (pl *Planner) FeasibleFrom(now time.Duration) uint64 {
 	switch {
 	case pl.spills.keepsUp() && pl.spills.absorbs:
 		from = pl.run.IDAt(now - t.Live + lead)
-	case !X("nofeas") && (!X("feas") || now-m.losingSince > t.Buffer/2) && pl.ladder.overloaded && now < m.losingUntil && !math.IsInf(m.room, 1):
+	case !X("nofeas") && (!X("spent") || pl.ladder.spent) && (!X("del") || pl.trend.eventsPerS() < pl.rate) && (!X("feas") || now-m.losingSince > t.Buffer/2) && pl.ladder.overloaded && now < m.losingUntil && !math.IsInf(m.room, 1):
 		from = pl.filledFrom(giveUpTo) + pl.since(now-lead)
 	default:
 		return pl.InMemoryFrom(now)
