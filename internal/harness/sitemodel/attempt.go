@@ -139,7 +139,7 @@ func (a *attempt) write() {
 		r.ParkedBytes = int(size * (float64(r.Unjudged) + (a.events()-float64(r.Unjudged))*parkedShare(a.Setting.Level)))
 		r.ProtectedBytes = int(size * a.events() * passing * protected)
 	}
-	if !a.Setting.FetchedLast.Empty() {
+	if !a.Setting.Early && !a.Setting.FetchedLast.Empty() {
 		r.LastShare = lastShare(a.Setting)
 	}
 	copies := 2 * float64(r.ParkedBytes)

@@ -1,6 +1,7 @@
 package sitemodel
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -98,6 +99,27 @@ func TestCrowdedHosts(t *testing.T) {
 			name: "a machine is starved for 1.5 s", Fill: onCrowdedHosts(200_000, 14*s, Fault{7 * s, SlowAReadout(100, 0.15, 1500*ms)}), seeds: 4,
 			want: []limit{dead(0.02), unexamined(0.11), shedUntil(13 * s)}, target: []limit{nothingShed},
 			bug: "a readout machine that is starved for over a second causes shedding, although the memory would have absorbed it",
+		},
+	})
+}
+
+// A readout's machine needs 0.7 of a core at 100,000 events a second, and 0.9 at 200,000. The last 15 have the boards that every event needs.
+func TestStarvedMachines(t *testing.T) {
+	with := func(length time.Duration, faults ...Fault) Fill { return onCrowdedHosts(100_000, length, faults...) }
+	ramp := onCrowdedHosts(200_000, 4*s, Fault{0, KeepStarving(120, 0.9)})
+	ramp.Ramp = 12 * s
+	inTime := []limit{dead(0), overstay(3 * s)}
+	judge(t, []trial{
+		{name: "one at a time", Fill: with(13*s, Fault{5 * s, StarveAsMeasured(120, 0.7)}), seeds: 10, want: inTime},
+		{name: "on the ramp", Fill: ramp, seeds: 4, want: []limit{nothingShed}},
+		{
+			name: "one recovers while others follow", seeds: 3, want: []limit{overstay(3 * s)},
+			Fill: with(13*s, Fault{5 * s, Starve(40, 0.5, 0.5)}, Fault{6 * s, Starve(60, slices.Repeat([]float64{0.45}, 7)...)}, Fault{8 * s, Starve(80, 0.5, 0.5)}),
+		},
+		{name: "one that every event needs", Fill: with(9*s, Fault{5 * s, Starve(118, 0.7, 0.7)}), seeds: 4, want: []limit{nothingShed}},
+		{
+			name: "two or three at any moment", Fill: with(16*s, Fault{0, KeepStarving(120, 0.7)}), seeds: 2, target: []limit{dead(0)},
+			bug: "Y6: readout machines that are starved for seconds cause dead time",
 		},
 	})
 }

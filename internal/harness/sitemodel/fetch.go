@@ -122,6 +122,7 @@ func (l *source) sendNext() {
 			if p.withdrawn {
 				return
 			}
+			from.lent(p.Range.First)
 			p.fetched += bytes
 			l.outcome.sent(p.attempt, bytes)
 			passed()

@@ -63,6 +63,10 @@ func shedUntil(most time.Duration) limit {
 	return atMost("the beam time of the last loss", most, func(o *Outcome) time.Duration { return o.ShedUntil })
 }
 
+func overstay(most time.Duration) limit {
+	return atMost("the shedding after a recovery", most, func(o *Outcome) time.Duration { return o.Overstay })
+}
+
 func unexamined(most float64) limit {
 	return atMost("the unexamined share", most, func(o *Outcome) float64 { return o.Unexamined / float64(o.Events) })
 }

@@ -21,6 +21,8 @@ type Outcome struct {
 	Unexamined                   float64
 	// ShedUntil is the beam time of the last event that was shed or dead.
 	ShedUntil time.Duration
+	// Overstay is the longest that slices were still shed after Starve had ended.
+	Overstay time.Duration
 	// Worst is the longest residence on any readout.
 	Worst time.Duration
 	// Wasted is the bytes that the readouts sent for attempts which did not count, as the time in which the beam brings as many.
@@ -44,7 +46,7 @@ type stay struct {
 // row is what happened in one rowTime.
 type row struct {
 	worst                      time.Duration
-	slices, level              int
+	slices, level, last        int
 	given, durable, shed, dead uint64 // events
 	sentBytes                  float64
 	finished                   int
@@ -96,6 +98,7 @@ func (o *Outcome) tookOffice(h *hostNode) {
 func (o *Outcome) given(a *attempt) {
 	r := o.row(a.world)
 	r.slices, r.given, r.level = r.slices+1, r.given+a.Range.Len(), max(r.level, a.Setting.Level)
+	r.last, o.Overstay = max(r.last, a.Setting.FetchedLast.Len()), max(o.Overstay, a.overstay())
 }
 
 // sent takes a piece. Its bytes count as wasted until its attempt has won.
@@ -174,13 +177,13 @@ func (o *Outcome) String() string {
 // Timeline is a table of the fill's course. Its amounts are in percent of the beam at the full rate.
 func (o *Outcome) Timeline() string {
 	var text strings.Builder
-	text.WriteString("  time  worst slices  fetch  judge  given   sent  built   shed   dead  level\n")
+	text.WriteString("  time  worst slices  fetch  judge  given   sent  built   shed   dead  level   last\n")
 	full := o.fill.Rate * rowTime.Seconds() / 100
 	for i, r := range o.rows {
 		mean := func(sum time.Duration) int64 { return (sum / time.Duration(max(r.finished, 1))).Milliseconds() }
-		fmt.Fprintf(&text, "%6.2f %6d %6d %6d %6d %6.0f %6.0f %6.0f %6.0f %6.0f %6d  %s\n",
+		fmt.Fprintf(&text, "%6.2f %6d %6d %6d %6d %6.0f %6.0f %6.0f %6.0f %6.0f %6d %6d  %s\n",
 			(time.Duration(i) * rowTime).Seconds(), r.worst.Milliseconds(), r.slices, mean(r.fetching), mean(r.judging), float64(r.given)/full,
-			r.sentBytes/float64(o.fill.EventBytes)/full, float64(r.durable)/full, float64(r.shed)/full, float64(r.dead)/full, r.level, strings.Join(r.notes, "; "))
+			r.sentBytes/float64(o.fill.EventBytes)/full, float64(r.durable)/full, float64(r.shed)/full, float64(r.dead)/full, r.level, r.last, strings.Join(r.notes, "; "))
 	}
 	return text.String()
 }

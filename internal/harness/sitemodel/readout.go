@@ -30,6 +30,8 @@ type port struct {
 	share    float64
 	// coldness is the share of Site.ColdLink that its machine takes.
 	coldness float64
+	// starvedUntil is the beam time at which its last stall by Starve ends.
+	starvedUntil time.Duration
 
 	releases follower.Releases
 	released ids.Set
@@ -90,6 +92,11 @@ func (p *port) room() uint64 { return uint64(p.Rate * readoutBuffer.Seconds()) }
 func (p *port) noteOverflow() {
 	p.outcome.lose(p.world, ids.Range{First: max(p.checked, p.oldest()+p.room()), End: p.head()})
 	p.checked = p.head()
+}
+
+// lent takes a piece from first on that has been sent. Its events have filled the ring until now, even if they were given up meanwhile.
+func (p *port) lent(first uint64) {
+	p.outcome.lose(p.world, ids.Range{First: first + p.room(), End: p.head()})
 }
 
 // Progress is part of follower.Buffers.

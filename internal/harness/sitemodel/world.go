@@ -45,8 +45,10 @@ func (f Fill) Play(seed uint64) *Outcome {
 type world struct {
 	Fill
 	random *rand.Rand
-	now    time.Duration
-	steps  agenda.Agenda[step]
+	// crowding draws what the hosts do, so that it is the same whatever the dispatcher does.
+	crowding *rand.Rand
+	now      time.Duration
+	steps    agenda.Agenda[step]
 
 	config                  dispatch.Config
 	readoutNodes, farmNodes []site.Node
@@ -76,6 +78,7 @@ type step struct {
 
 func newWorld(f Fill, seed uint64) *world {
 	w := &world{Fill: f, random: rand.New(rand.NewPCG(seed, 0)), costs: menuCosts(f.Readouts), start: never, outcome: newOutcome(f)}
+	w.crowding = rand.New(rand.NewPCG(seed, 1))
 	w.Ports = cmp.Or(w.Ports, w.Readouts)
 	w.beam = beam.NewSchedule(f.Rate, []profile.Phase{{For: f.Ramp, Rate: 0.1, To: new(1.0)}, {For: time.Hour, Rate: 1}})
 	w.readoutNodes, w.farmNodes = f.nodes()
