@@ -237,7 +237,7 @@ func (pl *Planner) climb(now, elapsed time.Duration, b backlog) {
 		l.overloaded = l.overloaded && pl.carries(step{}) < pl.rate
 	}
 	switch {
-	case pl.retrying(now, b, whole), !l.overloaded:
+	case pl.retrying(now, b, whole), !l.overloaded, pl.ridesOut():
 		l.at = 0
 	case !losing && b.reach <= mostBacklog*b.room && whole > pl.rate*(1+2*tolerance): // nothing is shed only to make a backlog shrink faster
 		l.at = 0
