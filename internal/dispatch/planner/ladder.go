@@ -46,9 +46,9 @@ type ladder struct {
 	steps      []step
 	at         int // the step in use
 	// last is the boards of the slow readouts, which the lowest step fetches last.
-	// probe finds out when those readouts have recovered.
-	last  parcel.Set
-	probe probe
+	// probes find out when their machines have recovered.
+	last   parcel.Set
+	probes []probe
 	// usualRate is the beam's rate before any lull, and the lull counts as one until lullEnds.
 	usualRate float64
 	lullEnds  time.Duration

@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"slices"
 
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -80,11 +81,15 @@ func (pl *Planner) assumeSlow() {
 
 // setLast sets the boards that are fetched last.
 func (pl *Planner) setLast(boards parcel.Set) {
-	pl.ladder.last = boards
-	for i := range pl.capacity.machines.all {
-		m := &pl.capacity.machines.all[i]
-		m.last = m.shareOf(boards)
+	l, all := &pl.ladder, pl.capacity.machines.all
+	l.last = boards
+	for i := range all {
+		was := all[i].last
+		if all[i].last = all[i].shareOf(boards); was == 0 && all[i].last > 0 {
+			l.probes = append(l.probes, probe{machine: i, ends: pl.ticked + pl.timing.Park/2})
+		}
 	}
+	l.probes = slices.DeleteFunc(l.probes, func(p probe) bool { return all[p.machine].last == 0 })
 }
 
 // shareOf is the share of the machine's boards that are among the given ones.

@@ -100,7 +100,7 @@ func (pl *Planner) Measure(now time.Duration, a *Attempt, r wire.Result) (own, u
 	}
 	if !a.Trial && !pl.catchUp.fillsPipeline(now) {
 		pl.capacity.note(now, a, r, done)
-		pl.noteProbe(a, r)
+		pl.noteProbes(a, r)
 	}
 	if !a.Trial && r.Ending == wire.Durable { // a wait that was cut short would seem to disprove a delay
 		pl.learnWait(a, r.Waited)

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -25,7 +26,8 @@ type Slice struct {
 	each    work // what one of its events is expected to ask of the site
 	ahead   work // all that was in flight once it was given
 	writing bool // its builder has said that it only waits for the stores
-	probing bool // it is built whole to see whether the slow readouts have recovered
+	// probed is the boards of the slow machines that it fetches with the rest, to see whether they have recovered.
+	probed parcel.Set
 }
 
 // Builds reports whether it asks anything of the site. Dead time does not.
@@ -115,8 +117,8 @@ func (pl *Planner) Give(now time.Duration, s *Slice, trial bool) {
 	if pl.paceCatchUp(now, s); !trial {
 		pl.Count(s, 1)
 	}
-	if s.ahead, pl.flow.given = pl.inFlight, now; s.probing && !trial {
-		pl.ladder.probe.left -= float64(s.Events)
+	if s.ahead, pl.flow.given = pl.inFlight, now; !trial {
+		pl.spendProbes(s)
 	}
 }
 

@@ -71,8 +71,9 @@ func TestAProbePassesThoughAHealthyWaitIsLong(t *testing.T) {
 	for waited, recovered := range map[time.Duration]bool{140 * ms: true, 300 * ms: false} {
 		pl := busyLargeSite()
 		pl.flow.calm, pl.ladder.declared.Start = 300*ms, parcel.SetBelow(1)
-		pl.setLast(parcel.SetBelow(8).Minus(parcel.SetBelow(7)))
-		pl.ladder.probe = probe{ends: s, stretch: pl.timing.Park, wholeWaits: waitSum{100 * waited, 100}}
+		pl.capacity.machines.all[7].boards = parcel.SetOf(7)
+		pl.setLast(parcel.SetOf(7))
+		pl.ladder.probes[0] = probe{machine: 7, ends: s, stretch: pl.timing.Park, wholeWaits: waitSum{100 * waited, 100}}
 		if pl.judgeProbe(s); pl.ladder.last.Empty() != recovered {
 			t.Errorf("after a whole round with waits of %v, it has recovered: %v", waited, !recovered)
 		}
