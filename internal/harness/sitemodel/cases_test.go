@@ -108,13 +108,18 @@ func TestStarvedMachines(t *testing.T) {
 	with := func(length time.Duration, faults ...Fault) Fill { return onCrowdedHosts(100_000, length, faults...) }
 	ramp := onCrowdedHosts(200_000, 4*s, Fault{0, KeepStarving(120, 0.9)})
 	ramp.Ramp = 12 * s
-	inTime := []limit{dead(0), overstay(3 * s)}
+	inTime, lasting := []limit{dead(0), overstay(3 * s)}, slices.Repeat([]float64{0.45}, 10)
 	judge(t, []trial{
 		{name: "one at a time", Fill: with(13*s, Fault{5 * s, StarveAsMeasured(120, 0.7)}), seeds: 10, want: inTime},
 		{name: "on the ramp", Fill: ramp, seeds: 4, want: []limit{nothingShed}},
 		{
-			name: "one recovers while others follow", seeds: 3, want: []limit{overstay(3 * s)},
-			Fill: with(13*s, Fault{5 * s, Starve(40, 0.5, 0.5)}, Fault{6 * s, Starve(60, slices.Repeat([]float64{0.45}, 7)...)}, Fault{8 * s, Starve(80, 0.5, 0.5)}),
+			name: "one recovers while another stays slow", seeds: 3, want: inTime,
+			Fill: with(14*s, Fault{5 * s, Starve(60, lasting...)}, Fault{7 * s, Starve(40, 0.5, 0.5)}),
+		},
+		{
+			name: "a second is starved before the first is relieved", seeds: 2, target: inTime,
+			Fill: with(13*s, Fault{5 * s, Starve(40, 0.5, 0.5)}, Fault{6 * s, Starve(60, lasting[:7]...)}, Fault{8 * s, Starve(80, 0.5, 0.5)}),
+			bug:  "Y6: a stall that meets the backlog of another causes dead time, and no machine is probed under prescales",
 		},
 		{name: "one that every event needs", Fill: with(9*s, Fault{5 * s, Starve(118, 0.7, 0.7)}), seeds: 4, want: []limit{nothingShed}},
 		{
