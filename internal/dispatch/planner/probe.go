@@ -26,6 +26,8 @@ type probe struct {
 	given         int // the whole slices so far
 	// wholeWaits adds up the waits of the whole slices that have ended in the round, and otherWaits those of the others.
 	wholeWaits, otherWaits waitSum
+	// hindered means that another machine has held the builders up in the round, which hides a queue and slows the stretch.
+	hindered bool
 	// usualWait is the least that the other slices have waited for the machine, in the mean over a round.
 	usualWait time.Duration
 }
@@ -127,6 +129,9 @@ func (pl *Planner) recovered(now time.Duration, p *probe) bool {
 	if m := &c.machines.all[p.machine]; p.stretch > 0 && m.lagging > max(p.usualWait+standsOutAfter, pl.leastLag(m)) {
 		p.restart(now + 2*round) // it has failed already, and the rest of it would only lengthen the queue
 	}
+	if i := c.machines.holdingUp(); i >= 0 && i != p.machine {
+		p.hindered = true
+	}
 	// Where slices are slow, those that have ended by then are the ones that met no queue.
 	if now < p.ends || now < p.ends+round && p.wholeWaits.attempts < p.given*3/4 {
 		return false
@@ -147,6 +152,7 @@ func (pl *Planner) recovered(now time.Duration, p *probe) bool {
 		return false
 	case excess > tolerated:
 		stretch, rest = stretch/2, min(max(round, 8*excess), pl.timing.Buffer/2)
+	case p.hindered:
 	case stretch >= round, stretch >= round/2 && excess < tolerated/4:
 		return true
 	case excess < tolerated/4:
