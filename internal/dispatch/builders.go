@@ -79,6 +79,7 @@ func (b *Builder) finish() int {
 	} else if b.quiet {
 		return max(b.weight, doubtedWeight+1) * (b.open + 1)
 	}
+	if b.spared && X("own") { return b.weight * (max(0, timing.Depth-b.free()) + 2) }
 	return b.weight * (max(0, timing.Depth-b.free()) + 1)
 }
 
@@ -117,6 +118,8 @@ func (q *ranking) Pop() any {
 // farm is the builders that are connected.
 type farm struct {
 	ranking   ranking
+xold bool
+xat time.Duration
 	doubted   []*Builder    // those of weight over 1, in the order of their turns for a trial
 	suspended []suspension  // oldest first
 	aside     []*Builder    // those that can build nothing that is queued, during Assign

@@ -22,6 +22,7 @@ func (d *Dispatcher) Release(now time.Duration, durable ids.Set) {
 		if d.released.Covers(r) {
 			continue
 		}
+		if X("urg") && d.planner.Inherited() > 0 && now-d.beam.timeOf(r.First) > d.timing.Park*3/4 { d.builders.xold = true }
 		d.released.Add(r)
 		d.givenUp.Remove(r)
 		d.dequeue(r)
@@ -72,6 +73,7 @@ func longest(s ids.Set, ranges int) ids.Set {
 // ReleaseOverdue reports, once, that releases have found no grants to ride on, or that dead time is new,
 // so that the caller must send Released and GivenUp to the readouts itself.
 func (d *Dispatcher) ReleaseOverdue(now time.Duration) bool {
+	if d.builders.xold && now-d.builders.xat > d.timing.Gather/3 { d.builders.xold, d.builders.xat, d.urgent = false, now, true }
 	if !d.urgent && (!d.news || now-d.newsSince < 2*d.timing.Gather) {
 		return false
 	}

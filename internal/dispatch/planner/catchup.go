@@ -67,7 +67,7 @@ func (pl *Planner) paceCatchUp(now time.Duration, a *Slice) {
 	if !c.begun {
 		c.begun, c.began, c.next, c.over = true, now, now, c.results == 0
 	}
-	spacing := time.Duration(ratio(float64(a.Events)*a.each.events, catchUpPace*pl.catchUpRate()) * float64(time.Second))
+	spacing := time.Duration(ratio(float64(a.Events)*a.each.events, map[bool]float64{false: catchUpPace, true: 1.2}[X("slow")]*pl.catchUpRate()) * float64(time.Second))
 	c.next = min(max(c.next, now-tickEvery)+spacing, now+pl.timing.Park/4)
 }
 

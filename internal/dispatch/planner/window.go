@@ -25,6 +25,7 @@ const sharedBusyAbove = 0.6
 func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 	c, f, longest := &pl.capacity, &pl.flow, pl.timing.Park
 	if pl.onlyLacksProcessors() {
+ if X("pace") && pl.catchUp.on() && pl.catchUp.begun && pl.flying >= leastInFlight && now < pl.catchUp.next { return false }
 		return pl.flying < leastInFlight || pl.building() < pl.buildingWindow() && pl.inFlight.events < mostWindows*pl.buildingWindow()
 	}
 	if pl.catchUpWaits(now) {
