@@ -18,7 +18,7 @@ func TestEventMarksOnlyAsOftenAsTheReadoutAsks(t *testing.T) {
 	}{
 		{0, time.Millisecond, 200, 500},
 		{100 * time.Millisecond, time.Millisecond, 10, 11},
-		{100 * time.Millisecond, 10 * time.Microsecond, 21, 23}, // by the number of events too
+		{100 * time.Millisecond, 5 * time.Microsecond, 21, 23}, // by the number of events too
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			readout := &boardtest.Readout{TB: t, Advice: board.Advice{MarkEvery: c.every}}

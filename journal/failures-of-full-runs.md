@@ -11,3 +11,11 @@ A test that fails now and then can block all work, so every failure of a full ru
 | `922453c2` | `TestOnlyTheOperatorsWordMakesASiteNewWhileAStoreIsSilent`, with the race detector | An old race: [a store took its folder for a mounted disk](bugs/a-folder-was-noted-as-a-mounted-disk.md) |
 | `0be9b871` | `TestScripts`, at seed 21 of `a-late-menu-begins-unannounced` | An old bug that other timing brought out: [a returning dispatcher flipped a menu back](bugs/a-returning-dispatcher-flipped-a-menu-back.md) |
 | `0be9b871` | `TestTheFormatsAreThoseOfTheNewestSiteVersion` | A change to how a readout's state is encoded ("Write a readout's state without scanning its orders again") hid a field from that test. It was taken back |
+
+## At `d642a499`
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestSchedules`, seed 1427 | [A new bug in the fix for a menu that flipped back](bugs/a-returning-dispatcher-flipped-a-menu-back.md#a-bug-in-the-first-fix) | In the readout |
+| `TestEventMarksOnlyAsOftenAsTheReadoutAsks`, with and without the race detector | A mark now covers twice as many events, and the test's count was for the old number | Its events come twice as fast, with the same limits |
+| `TestAProgramWithAnEarlierHeaderIsStillForked` | The log shows that one of the program's signals was interrupted. The engine then stops forking it, as it must. The test took for granted that this never happens, and none of that code had changed | An unforked worker fails the test unless that warning came, and one of three trials must be forked |

@@ -22,3 +22,7 @@ The first version of the fix made seed 21 pass, and left four holes. Each has a 
 **Cost.** A change that yields waits for one more call and write. No format changes. In the middle of an upgrade the old fault remains if the returning dispatcher, or every readout that answers it, runs `52283076`.
 
 **What it gives up.** A kept slice can show a successor that a change began before the readouts' word. That successor follows the slice, but can no longer lower their word for the dispatcher after it. Such a slice exists only if an earlier dispatcher has already met [the limit](a-late-result-flipped-a-change-back.md#the-limit).
+
+## A bug in the first fix
+
+At first a readout ignored the word that a change had begun, if another dispatcher had held it back further. The simulation's seed 1427 then flipped a menu. A dispatcher that knew of no lateness had already given the change out, and its successor heard only "held back", guessed at a later place, and gave the same block the old menu. A readout now records that the change has begun at the further of the two places. One row of `TestAReadoutRepeatsTheFurthestWordOnALateChange` changed with that.

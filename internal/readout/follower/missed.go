@@ -49,7 +49,8 @@ func (f *Follower) keepPlaces(about *wire.FillCall) {
 	}
 	for _, m := range about.Begun {
 		held, _ := find(p.Held, m)
-		if begun, has := find(p.Begun, m); m.Until >= held.Until && (!has || m.Until > begun.Until) {
+		m.Until = max(m.Until, held.Until) // slices may have the change, so a successor must not guess at a later place
+		if begun, has := find(p.Begun, m); !has || m.Until > begun.Until {
 			keep(wire.Places{Begun: append(without(p.Begun, m), m), Held: without(p.Held, m)})
 		}
 	}

@@ -71,7 +71,7 @@ func TestAReadoutRepeatsTheFurthestWordOnALateChange(t *testing.T) {
 	for _, c := range []struct{ first, second, want wire.Places }{
 		{begun(150), begun(120), begun(150)},
 		{begun(120), begun(150), begun(150)},
-		{held(150), begun(120), held(150)},
+		{held(150), begun(120), begun(150)},
 		{held(150), begun(150), begun(150)},
 		{begun(150), held(150), begun(150)},
 		{begun(120), held(150), held(150)},
