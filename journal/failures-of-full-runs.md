@@ -18,4 +18,4 @@ A test that fails now and then can block all work, so every failure of a full ru
 |---|---|---|
 | `TestSchedules`, seed 1427 | [A new bug in the fix for a menu that flipped back](bugs/a-returning-dispatcher-flipped-a-menu-back.md#a-bug-in-the-first-fix) | In the readout |
 | `TestEventMarksOnlyAsOftenAsTheReadoutAsks`, with and without the race detector | A mark now covers twice as many events, and the test's count was for the old number | Its events come twice as fast, with the same limits |
-| `TestAProgramWithAnEarlierHeaderIsStillForked` | The log shows that one of the program's signals was interrupted. The engine then stops forking it, as it must. The test took for granted that this never happens, and none of that code had changed | An unforked worker fails the test unless that warning came, and one of three trials must be forked |
+| `TestAProgramWithAnEarlierHeaderIsStillForked` | An old race: [the launcher's own signal passed for an interruption](bugs/the-launchers-signal-passed-for-an-interruption.md) | In the launcher. The test is unchanged |

@@ -26,3 +26,5 @@ The first version of the fix made seed 21 pass, and left four holes. Each has a 
 ## A bug in the first fix
 
 At first a readout ignored the word that a change had begun, if another dispatcher had held it back further. The simulation's seed 1427 then flipped a menu. A dispatcher that knew of no lateness had already given the change out, and its successor heard only "held back", guessed at a later place, and gave the same block the old menu. A readout now records that the change has begun at the further of the two places. One row of `TestAReadoutRepeatsTheFurthestWordOnALateChange` changed with that.
+
+A second reader thinks that this widens another window, which nobody has reproduced. A dispatcher holds a change back, gives out more without it, and dies before its next call. If a third then returns with an earlier place, the readout's word "begun" overrules the guess that would have covered those slices.

@@ -37,7 +37,10 @@ The nearest packages' tests caught 27 of 39 errors that were planted in the new 
 | The test that a new leader waits for a holder was replaced | Weaker. It is back, with the wait |
 | The tests of a rebooting holder and a restarted feeder | Weaker as proof, since they check a record and not the events |
 | The tests of retirements, of an outvoted readout, of a sender's memory, of `IndexRegular` and of laggards' turns | As strict, or stricter |
-| The spill's mark in `TestSpilledEventsWaitOnlyWhileMostOfTheSpillIsFree`, `TestASampleStandsForTheBacklog`, the wait that two tests of a left backlog now include, and the 850 ms of `TestStarvedBuildersAfterAHandover` | No second reader yet |
+| The spill's mark in `TestSpilledEventsWaitOnlyWhileMostOfTheSpillIsFree`, the count of marks, and a row of the readout's furthest word | As strict, for the changed rules |
+| `TestASampleStandsForTheBacklog` | Stricter, but it no longer checks that the sampled events are distinct, or tiny samples |
+| The wait that two tests of a left backlog now include | Slightly weaker, since the move may come 10 s later, as it now should |
+| The 850 ms of `TestStarvedBuildersAfterAHandover` | No second reader yet |
 
 ## Leads
 
@@ -52,4 +55,4 @@ The nearest packages' tests caught 27 of 39 errors that were planted in the new 
 
 ## Fixes that no tester has tried
 
-These came after the testers' reports: the wait for a restarting holder and the guessed start, the slow readouts that hid one another, the stop beside events that await room, the spill's mark, the move's second sample, `node absent` after a stop, the floor's last changes, and the mark for 16,384 events.
+These came after the testers' reports: the wait for a restarting holder and the guessed start, the slow readouts that hid one another, the stop beside events that await room, the spill's mark, the move's second sample, `node absent` after a stop, the floor's last changes, the late change that yields, and the mark for 16,384 events.

@@ -61,7 +61,8 @@ func Command(ctx context.Context, access Access, program string, arguments ...st
 		return nil, err
 	}
 	cmd := exec.CommandContext(ctx, "/proc/self/exe", append([]string{program}, arguments...)...)
-	cmd.Env, cmd.ExtraFiles = []string{accessVariable + "=" + string(text)}, []*os.File{nil}
+	// Go preempts by signals. One of the launcher's that exec cut short would count as the program's being interrupted.
+	cmd.Env, cmd.ExtraFiles = []string{accessVariable + "=" + string(text), "GODEBUG=asyncpreemptoff=1"}, []*os.File{nil}
 	if access.Referrals != nil && !supported() {
 		access.Referrals.expectNoListener()
 	} else if access.Referrals != nil {

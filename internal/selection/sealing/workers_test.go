@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log"
 	"maps"
 	"os"
 	"os/exec"
@@ -14,7 +13,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -106,30 +104,10 @@ func TestEveryWorkerMaySignalItselfAndItsChildrenAndNothingElse(t *testing.T) {
 }
 
 func TestAProgramWithAnEarlierHeaderIsStillForked(t *testing.T) {
-	defer log.SetOutput(log.Writer())
-	// One of its signals may be interrupted by chance, and it must then not be forked. So each trial is judged by what it met.
-	for range 3 {
-		var warned interruptions
-		log.SetOutput(&warned)
-		r := newRig(t)
-		got := r.decide(r.onRare(fmt.Sprintf("getppid() == %d ? -pt : 0", os.Getpid()), earlierHeader), rare)
-		if forked := got == parcel.Saved; forked {
-			return
-		} else if !warned.Load() {
-			t.Fatalf("got %v, with no signal interrupted", got)
-		}
+	r := newRig(t)
+	if got := r.decide(r.onRare(fmt.Sprintf("getppid() == %d ? -pt : 0", os.Getpid()), earlierHeader), rare); got != parcel.Saved {
+		t.Errorf("got %v", got)
 	}
-	t.Error("a signal was interrupted in every trial")
-}
-
-// interruptions is a log that notes the warning of an interrupted signal.
-type interruptions struct{ atomic.Bool }
-
-func (w *interruptions) Write(line []byte) (int, error) {
-	if strings.Contains(string(line), "a signal has interrupted") {
-		w.Store(true)
-	}
-	return len(line), nil
 }
 
 // signalsItself is not 0 if a timer has interrupted one of its signals.
