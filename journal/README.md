@@ -560,3 +560,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [a-successors-backlog-slowed-its-oldest-slices.md](bugs/a-successors-backlog-slowed-its-oldest-slices.md): A successor's backlog slowed its oldest slices.
 - [the-wait-for-room-held-up-the-next-fill.md](bugs/the-wait-for-room-held-up-the-next-fill.md): The wait of spilled events for room held up the next fill.
 - [waiting-spilled-events-left-no-room-for-a-second-outage.md](bugs/waiting-spilled-events-left-no-room-for-a-second-outage.md): Spilled events that waited left no room for a second outage.
+- [the-launchers-signal-passed-for-an-interruption.md](bugs/the-launchers-signal-passed-for-an-interruption.md): The launcher's own signal passed for an interruption.
