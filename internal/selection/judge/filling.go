@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// gatheredEntries is how many entries a lane gathers before it adds them up, and looks at its budget again.
-	gatheredEntries = 1 << 16
+	// gatheredWork is the [menu.Entries.Work] after which a lane adds up its entries, and looks at its budget again.
+	gatheredWork = 1 << 16
 	// asideQueue is how many events may wait for the histograms that are filled aside. Half the places are kept for lines' events,
 	// which may be rare.
 	asideQueue = 16
@@ -23,10 +23,10 @@ const (
 
 // filling is the entries that a lane has made, and has not yet added to the node's counts.
 type filling struct {
-	place   // its filler is nil while the lane fills nothing
-	stage   int
-	entries []uint32
-	spent   bool // the stage is beyond its budget, so its events are only counted as eligible
+	place    // its filler is nil while the lane fills nothing
+	entries  menu.Entries
+	eligible []uint32
+	spent    bool // the stage is beyond its budget, so its events are only counted as eligible
 }
 
 // beginFilling comes before a lane judges its next events.
@@ -36,7 +36,7 @@ func (l *lane) beginFilling() {
 		return
 	}
 	if filler, stage := h.fillerOf(j.Menu), 1+j.countedStage(); filler != nil && filler.Fills(stage) {
-		f.place, f.stage, f.spent = place{filler, j.Menu.BaseVersion(), j.Fill, j.Block}, stage, !h.mayFill(stage)
+		f.place, f.spent = place{filler, j.Menu.BaseVersion(), stage, j.Fill, j.Block}, !h.mayFill(stage)
 	}
 }
 
@@ -46,27 +46,26 @@ func (l *lane) fill(e *entry) {
 	if e.result.outcome.Reason == parcel.Unjudged || e.result.stages < f.stage { // the first is to be judged again, whole
 		return
 	}
-	if block := j.blockOf(e.index); block != f.block || len(f.entries) > gatheredEntries {
+	if block := j.blockOf(e.index); block != f.block || f.entries.Work+len(f.eligible) > gatheredWork {
 		l.endFilling()
 		f.block, f.spent = block, !h.mayFill(f.stage)
 	}
-	if f.entries = f.filler.AppendEligible(f.entries, f.stage, l.evaluator); f.spent {
+	if f.eligible = f.filler.AppendEligible(f.eligible, f.stage, l.evaluator); f.spent {
 		return
 	}
-	f.entries = f.filler.Append(f.entries, f.stage, l.evaluator)
+	f.filler.Append(&f.entries, f.stage, l.evaluator)
 	// While events are built in two steps, those that are whole are no fair sample.
 	if waiting := len(h.next); waiting < asideQueue && !j.Partly {
-		e.result.aside = f.filler.Aside(f.stage, l.evaluator, waiting < asideQueue/2 && !j.Setting.AllowsPartly())
+		e.result.aside = f.filler.Aside(&f.entries, f.stage, l.evaluator, waiting < asideQueue/2 && !j.Setting.AllowsPartly())
 		e.result.asidePlace = f.place
 	}
 }
 
 func (l *lane) endFilling() {
-	if f := &l.filling; len(f.entries) > 0 {
-		if l.config.Histograms.add(f.place, f.entries); !f.spent {
-			l.config.Histograms.charge(f.stage, len(f.entries))
-		}
-		f.entries = f.entries[:0]
+	if f := &l.filling; f.entries.Work+len(f.eligible) > 0 {
+		l.config.Histograms.add(f.place, f.eligible, f.entries.Places)
+		l.config.Histograms.charge(f.stage, f.entries.Work)
+		f.entries, f.eligible = menu.Entries{Places: f.entries.Places[:0]}, f.eligible[:0]
 	}
 }
 
@@ -94,7 +93,9 @@ func (l *lane) offerAside(i int, wanted menu.Aside, to place) {
 		Stored: parcel.Stored{ID: j.IDs[i], Data: e.AppendTo(slices.Grow(room[:0], size))}, Fill: j.Fill, Boards: j.Boards, Setting: j.Setting,
 		Menu: to.filler.Watch.Menu.WithPayloads(j.Menu.Payloads),
 		Examine: func(ev *menu.Evaluator) {
-			if h.add(to, wanted.Entries(ev)); !ev.Waiting() && ev.Failure() != nil {
+			entries := wanted.Entries(ev)
+			h.charge(to.stage, entries.Work)
+			if h.add(to, nil, entries.Places); !ev.Waiting() && ev.Failure() != nil {
 				h.failures.Do(func() {
 					slog.Warn("a histogram's algorithm fails on the side, so its events are skipped", "cause", ev.Failure())
 				})

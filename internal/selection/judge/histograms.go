@@ -22,8 +22,8 @@ const (
 	mostWatched = 2 * menu.CachedMenus
 	// mostParts bounds the blocks whose counts are kept apart while they wait for control. A further block joins the nearest.
 	mostParts = 32
-	// entriesPerWorker is how many entries a stage may make in a second for each worker. That takes about 2% of its time.
-	entriesPerWorker = 2_000_000
+	// workPerWorker is the [menu.Entries.Work] that a stage may do in a second for each worker. That takes about 2% of its time.
+	workPerWorker = 2_000_000
 )
 
 // Histograms fills the live histograms of one farm node, for both its stages, and holds the counts until they are
@@ -32,7 +32,7 @@ type Histograms struct {
 	sideWorker
 	// NewMenu is asked when events are coming under a menu that is not yet among the Menus.
 	NewMenu  pace.WakeUp
-	budgets  [2]*rate.Limiter // of entries, by stage
+	budgets  [2]*rate.Limiter // of work, by stage
 	copies   chan []byte      // memory for events, since a new allocation costs more than the copy
 	failures rate.Sometimes   // paces the log
 
@@ -52,6 +52,7 @@ type watched struct {
 type place struct {
 	filler *menu.Filler
 	menu   string
+	stage  int // 1 or 2
 	fill   ids.Fill
 	block  uint64
 }
@@ -71,7 +72,7 @@ func NewHistograms(host *engine.Host, workers int) *Histograms {
 		NewMenu: pace.NewWakeUp(), copies: make(chan []byte, asideQueue), failures: rate.Sometimes{Interval: time.Minute},
 	}
 	for stage := range h.budgets {
-		h.budgets[stage] = rate.NewLimiter(rate.Limit(workers*entriesPerWorker), workers*entriesPerWorker)
+		h.budgets[stage] = rate.NewLimiter(rate.Limit(workers*workPerWorker), workers*workPerWorker)
 	}
 	return h
 }
@@ -136,19 +137,19 @@ func (h *Histograms) Declare(version, edition string, specs []histogram.Spec, wa
 // left out are like the others.
 func (h *Histograms) mayFill(stage int) bool { return h.budgets[stage-1].Tokens() > 0 }
 
-func (h *Histograms) charge(stage, entries int) {
+func (h *Histograms) charge(stage, work int) {
 	budget := h.budgets[stage-1]
-	budget.ReserveN(time.Now(), min(entries, budget.Burst()))
+	budget.ReserveN(time.Now(), min(work, budget.Burst()))
 }
 
-func (h *Histograms) add(to place, entries []uint32) {
-	if len(entries) == 0 {
+func (h *Histograms) add(to place, eligible, entries []uint32) {
+	if len(eligible)+len(entries) == 0 {
 		return
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if p := h.partFor(to); p != nil {
-		for _, entry := range entries {
+		for _, entry := range slices.Concat(eligible, entries) {
 			p.counts[entry]++
 		}
 	}
@@ -161,7 +162,7 @@ func (h *Histograms) FillBoards(m *menu.Menu, fill ids.Fill, block uint64, e *ev
 		return 0
 	}
 	entries, read := filler.Boards(e, fair)
-	h.add(place{filler, m.BaseVersion(), fill, block}, entries)
+	h.add(place{filler, m.BaseVersion(), 1, fill, block}, nil, entries)
 	return read
 }
 

@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
@@ -167,6 +170,13 @@ func TestASlowAlgorithmGetsItsTimeAside(t *testing.T) {
 }
 
 func init() {
+	trigger.Register(trigger.Spec{Name: "toy_copies", Version: 1, Stage: 1, Columns: []string{"pt"}, Needs: []string{"toy_particles"}, New: func(trigger.Setup) trigger.Algorithm {
+		return trigger.Func(func(in *trigger.Input, out *trigger.Table) {
+			for range in.Needs[0].Len() {
+				out.Add(0)
+			}
+		})
+	}})
 	trigger.Register(trigger.Spec{Name: "slow_aside", Version: 1, Stage: 2, Columns: []string{"one"}, New: func(trigger.Setup) trigger.Algorithm {
 		return trigger.Func(func(_ *trigger.Input, out *trigger.Table) {
 			time.Sleep(4 * setAsideLimit)
@@ -243,5 +253,33 @@ func TestFillingKeepsWithinItsBudgets(t *testing.T) {
 	r.judge(t.Context(), b)
 	if got := r.countsOf(ids.Run(b.Block+1), "all"); !slices.Equal(got, []uint64{0, 0, 0, 0}) || r.eligible["all"] != 3*mostParts+1 {
 		t.Errorf("a stage that has made too many entries has the counts %v, and %d eligible events", got, r.eligible["all"])
+	}
+}
+
+func TestHistogramsAreChargedForTheRowsThatTheyTest(t *testing.T) {
+	const rows = 10_000
+	for name, keys := range map[string]string{"in passing": "of: toy_particles, x: pt", "aside": "of: toy_copies, x: pt"} {
+		r := newWatchedRig(t, menutest.Text+"histograms: {none: {"+keys+", bins: [1, 0, 1], cuts: [pt > 100]}}")
+		budget := r.histograms.budgets[0]
+		budget.SetLimit(1e-9) // so that it gains nothing meanwhile
+		before := budget.Tokens()
+		r.bothStages(toy{Pt: make([]float64, rows)})
+		r.await(t, "none", 1, 0, 0, 0)
+		if charged := before - budget.Tokens(); charged < rows {
+			t.Errorf("%s, %d rows that fail the cut cost %.0f", name, rows, charged)
+		}
+	}
+}
+
+func TestABatchStopsFillingOnceItsBudgetIsSpent(t *testing.T) {
+	var text strings.Builder
+	for i := range 500 {
+		fmt.Fprintf(&text, "  h%d: {of: toy_particles, x: pt, bins: [1, 0, 1], cuts: [pt == %d]}\n", i, i+1)
+	}
+	r := newWatchedRig(t, menutest.Text+"histograms:\n"+text.String())
+	r.histograms.budgets[0] = rate.NewLimiter(1e-9, 1_000_000) // which is four events
+	r.bothStages(slices.Repeat([]toy{{Pt: make([]float64, 500)}}, 100)...)
+	if seen := r.countsOf(1, "h0")[0]; seen < 4 || seen > 6 || r.eligible["h0"] != 100 {
+		t.Errorf("a histogram has seen %d of %d events", seen, r.eligible["h0"])
 	}
 }

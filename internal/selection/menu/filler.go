@@ -2,6 +2,7 @@ package menu
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 
 	"valmont.example/kestrel/event"
@@ -47,6 +48,7 @@ type histogramGroup struct {
 	groupKey
 	events, eligible uint32 // the places that count those that it has seen, and those that it could have
 	members          []groupMember
+	rowWork          int // of all the members, for one row of the table
 }
 
 type groupKey struct {
@@ -65,9 +67,28 @@ type groupMember struct {
 	columns     [2]int
 }
 
-// mostEntries keeps one event with a huge table from holding up its batch for more than some milliseconds. The
+// Entries gathers the entries of whole events.
+type Entries struct {
+	// Places has each entry's place in the list of counts.
+	Places []uint32
+	// Work is what they have cost. Its unit is one row that a histogram with even bins looks at, whether or not the row passes
+	// its cuts. That takes about 10 ns.
+	Work int
+}
+
+// mostWork keeps one event with a huge table from holding up its batch for more than some milliseconds. The
 // histograms that would pass it leave the event out.
-const mostEntries = 1 << 20
+const mostWork = 1 << 20
+
+// rowWork is the [Entries.Work] of one row.
+func (m *groupMember) rowWork() int {
+	const comparisonsInUnit = 3
+	comparisons := len(m.cuts)
+	for _, axis := range m.axes {
+		comparisons += bits.Len(uint(len(axis.Uneven)))
+	}
+	return 1 + comparisons/comparisonsInUnit
+}
 
 // sampleLottery serves all histograms, so those with a thinner sample take some of the same events.
 var sampleLottery = newLottery("histograms", "")
@@ -118,7 +139,7 @@ func NewFiller(m *Menu, specs []histogram.Spec, watch *Watch) (*Filler, error) {
 // place adds a histogram to its group, and its cells to the list of counts.
 func (f *Filler) place(s *histogram.Spec, of *trigger.Spec, g *histogramGroup) error {
 	member, err := bindHistogram(s, of)
-	member.first, f.Size = f.Size, f.Size+s.Cells()
+	member.first, f.Size, g.rowWork = f.Size, f.Size+s.Cells(), g.rowWork+member.rowWork()
 	g.members, f.placed = append(g.members, member), append(f.placed, placedHistogram{s.ID(), int(g.events), int(g.eligible), member.first, s.Cells()})
 	return err
 }
@@ -235,9 +256,10 @@ func (f *Filler) Fills(stage int) bool {
 	return len(passing.others)+len(passing.byLine)+len(aside.others)+len(aside.byLine) > 0
 }
 
-// each visits the groups that choose the event which a stage has just judged.
-func (c *chosenGroups) each(stage int, ev *Evaluator, visit func(*histogramGroup)) {
+// each visits the groups that choose the event which a stage has just judged. Each group that it asks adds to the work.
+func (c *chosenGroups) each(to *Entries, stage int, ev *Evaluator, visit func(*histogramGroup)) {
 	sampled := func(groups []*histogramGroup) {
+		to.Work += len(groups)
 		for _, g := range groups {
 			if sampleLottery.keeps(ids.Fill(ev.event.Fill), ev.event.ID, g.sample) {
 				visit(g)
@@ -252,29 +274,30 @@ func (c *chosenGroups) each(stage int, ev *Evaluator, visit func(*histogramGroup
 	}
 }
 
-// Append adds the entries of the event that a stage, 1 or 2, has just judged to the end, for the histograms that are filled
+// Append adds the entries of the event that a stage, 1 or 2, has just judged, for the histograms that are filled
 // in passing. It computes nothing, and changes nothing in the evaluator.
-func (f *Filler) Append(entries []uint32, stage int, ev *Evaluator) []uint32 {
-	f.passing[stage-1].each(stage, ev, func(g *histogramGroup) {
+func (f *Filler) Append(to *Entries, stage int, ev *Evaluator) {
+	limit := to.Work + mostWork
+	f.passing[stage-1].each(to, stage, ev, func(g *histogramGroup) {
 		switch t := ev.stages[g.stage-1].tables[g.algorithm]; {
 		case g.saved:
 			if filled := ev.Filled(g.algorithm); filled != nil && ev.result.Reason == parcel.Saved {
-				entries = g.append(entries, filled)
+				g.append(to, filled, limit)
 			}
 		case g.carrier >= 0 && ev.lines[g.carrier].dropped: // the table is there only if another line has passed the event
 		case t.serial == ev.serial && t.state == usable:
-			entries = g.append(entries, &t.Table)
+			g.append(to, &t.Table, limit)
 		}
 	})
-	return entries
 }
 
-func (g *histogramGroup) append(entries []uint32, t *trigger.Table) []uint32 {
+// append leaves the event out if the work would pass a limit.
+func (g *histogramGroup) append(to *Entries, t *trigger.Table, limit int) {
 	rows := t.Len()
-	if len(entries)+rows*len(g.members) > mostEntries {
-		return entries
+	if to.Work+rows*g.rowWork > limit {
+		return
 	}
-	entries = append(entries, g.events)
+	entries := append(to.Places, g.events)
 	for i := 0; i < len(g.members) && rows > 0; i++ {
 		m, from := &g.members[i], len(entries)
 		entries = slices.Grow(entries, rows)[:from+rows]
@@ -297,7 +320,7 @@ func (g *histogramGroup) append(entries []uint32, t *trigger.Table) []uint32 {
 			}
 		}
 	}
-	return entries
+	to.Places, to.Work = entries, to.Work+rows*g.rowWork
 }
 
 // Boards returns the entries of one event for the built-in histograms. Only the boards in fair are looked at. read is how
@@ -308,16 +331,19 @@ func (f *Filler) Boards(e *event.Event, fair parcel.Set) (entries []uint32, read
 	}
 	withHits := slices.ContainsFunc(f.boards.members, func(m groupMember) bool { return boardwatch.NeedsHits(m.axes[1].Column) })
 	table, read := boardwatch.Table(e, fair, withHits)
-	return f.boards.append(nil, table), read
+	var made Entries
+	f.boards.append(&made, table, mostWork)
+	return made.Places, read
 }
 
 // Aside is the histograms that want a copy of one event.
 type Aside []*histogramGroup
 
 // Aside returns those that want the event which a stage has just judged. It leaves out those with no line, unless withSample is set.
-func (f *Filler) Aside(stage int, ev *Evaluator, withSample bool) (wanted Aside) {
+// The search adds to the work of the entries.
+func (f *Filler) Aside(to *Entries, stage int, ev *Evaluator, withSample bool) (wanted Aside) {
 	if f.Watch != nil {
-		f.aside[stage-1].each(stage, ev, func(g *histogramGroup) {
+		f.aside[stage-1].each(to, stage, ev, func(g *histogramGroup) {
 			if withSample || g.line >= 0 {
 				wanted = append(wanted, g)
 			}
@@ -333,13 +359,13 @@ func (a Aside) OfLine() bool {
 
 // Entries asks an evaluator of the watch's menu for the tables of its current event, and returns their entries. It returns
 // none while the evaluator is Waiting.
-func (a Aside) Entries(ev *Evaluator) (entries []uint32) {
+func (a Aside) Entries(ev *Evaluator) (entries Entries) {
 	for _, g := range a {
 		ev.fill(ev.stages[g.stage-1].tables[g.algorithm])
 	}
 	for _, g := range a {
 		if t := ev.stages[g.stage-1].tables[g.algorithm]; t.state == usable && !ev.Waiting() {
-			entries = g.append(entries, &t.Table)
+			g.append(&entries, &t.Table, mostWork)
 		}
 	}
 	return entries
