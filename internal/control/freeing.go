@@ -22,7 +22,7 @@ func readNothing(context.Context, userapi.Free) error { return errors.New("it re
 // freeProven frees blocks only if their copies have just been read back, with their releases and payloads. A program that
 // speaks the site's version does that before it asks. For any other caller, the leader does it.
 func (l *leader) freeProven(c caller, request userapi.Free) (int, error) {
-	if c.speaksSiteVersion || len(request.Blocks) == 0 {
+	if c.speaksSiteVersion() || len(request.Blocks) == 0 {
 		return l.free(c, request)
 	}
 	run, err := durably(l, c, func(lg *ledger.Ledger, now time.Time) (ids.Run, error) { return lg.CheckFree(request, now) })

@@ -50,7 +50,7 @@ func (l *leader) histogramsOfFile(c caller, given *menu.Menu) (*model.FileHistog
 		return nil, err
 	case version == siteversion.Third:
 		return nil, l.declareOutsideLedger(c, given.Version, watch)
-	case c.speaksSiteVersion:
+	case c.speaksSiteVersion():
 		return file, nil
 	}
 	edit, err := l.prepareEdit(c, given.Version, file)

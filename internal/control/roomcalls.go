@@ -27,6 +27,9 @@ func (l *leader) past(c caller, query userapi.PastQuery) (model.Past, error) {
 		past.Runs = slices.DeleteFunc(lg.Runs(), func(r model.RunInfo) bool {
 			return r.Ended && r.Start.Add(time.Duration(r.Blocks)*r.Block).Before(from)
 		})
+		for i := range past.Runs { // trends need neither, and they are long
+			past.Runs[i].Detector.Parts, past.Runs[i].Scenario = nil, ""
+		}
 		past.Changes = changesSince(lg, from)
 		return past, nil
 	})

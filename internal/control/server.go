@@ -1,6 +1,7 @@
 package control
 
 import (
+	"bufio"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -15,6 +16,10 @@ import (
 	"sync/atomic"
 	"time"
 	"unicode"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/model"
@@ -67,9 +72,11 @@ type caller struct {
 	idle *atomic.Bool
 	// token is the same in all tries of one command, or empty. command is that with the call's path, as ledger.Once wants it.
 	token, command string
-	// speaksSiteVersion is true of a Kestrel program that states its site versions, which checkProgram compares.
-	speaksSiteVersion bool
+	// speaks has the site versions that a Kestrel program states, which checkProgram compares. It is zero for other callers.
+	speaks siteversion.Range
 }
+
+func (c caller) speaksSiteVersion() bool { return c.speaks != siteversion.Range{} }
 
 func (s *server) routes() http.Handler {
 	mux := http.NewServeMux()
@@ -192,7 +199,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		if err := decode(body, &request); err != nil {
 			return nil, rpc.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
 		}
-		c := caller{ctx: r.Context(), who: describe(peer, r), isNode: peer.Role == credentials.Node, changed: new(atomic.Bool), idle: new(atomic.Bool), speaksSiteVersion: rpc.SpeaksOf(r) != siteversion.Range{}}
+		c := caller{ctx: r.Context(), who: describe(peer, r), isNode: peer.Role == credentials.Node, changed: new(atomic.Bool), idle: new(atomic.Bool), speaks: rpc.SpeaksOf(r)}
 		if token := r.Header.Get(rpc.CommandHeader); len(token) > maxTokenBytes {
 			return nil, rpc.ErrInvalid.With("%s may have at most %d bytes", rpc.CommandHeader, maxTokenBytes)
 		} else if token != "" {
@@ -217,7 +224,7 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
-		s.respond(w, reply, err)
+		s.respond(w, call.Access, reply, err)
 	})
 }
 
@@ -242,7 +249,7 @@ func describe(peer credentials.Identity, r *http.Request) string {
 	return peer.Name + " (" + user + ")"
 }
 
-func (s *server) respond(w http.ResponseWriter, reply any, err error) {
+func (s *server) respond(w http.ResponseWriter, access rpc.Access, reply any, err error) {
 	w.Header().Set("Content-Type", "application/json")
 	if err != nil {
 		// Anything but a refusal leaves the outcome unknown, so the caller must ask again.
@@ -254,7 +261,17 @@ func (s *server) respond(w http.ResponseWriter, reply any, err error) {
 		w.WriteHeader(refusal.HTTPStatus())
 		reply = refusal
 	}
-	if err := json.NewEncoder(w).Encode(reply); err != nil {
+	if err := writeReply(w, access, reply); err != nil {
 		s.log.Debug("reply not sent", "error", err)
 	}
+}
+
+// writeReply writes a reply as one line of JSON. Readers' replies can list all that the ledger has, so those are encoded
+// only as fast as they are read, and never held whole. The others are sent in one write.
+func writeReply(w io.Writer, access rpc.Access, reply any) error {
+	if access != rpc.ForReaders {
+		return json.NewEncoder(w).Encode(reply)
+	}
+	pieces := bufio.NewWriterSize(w, 32<<10)
+	return errors.Join(jsonv2.MarshalEncode(jsontext.NewEncoder(pieces, jsonv1.DefaultOptionsV1()), reply), pieces.Flush())
 }

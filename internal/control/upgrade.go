@@ -68,7 +68,7 @@ func (s *server) refuseUnknownCall(w http.ResponseWriter, r *http.Request) {
 	if s.leader.Load() != nil {
 		refusal = rpc.ErrNoSuchCall.With("%s does not know the call %s. If a newer version of Kestrel has it, upgrade the site first", s.node.Name(), r.URL.Path)
 	}
-	s.respond(w, nil, refusal)
+	s.respond(w, rpc.ForReaders, nil, refusal)
 }
 
 // admitProgram is admit, but first refuses a node whose program does not speak the site's version.

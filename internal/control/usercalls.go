@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/yamlfile"
 	"valmont.example/kestrel/internal/transport/credentials"
@@ -29,6 +30,9 @@ func (l *leader) runs(c caller, _ rpc.None) ([]model.RunInfo, error) {
 	runs, err := read(l, c, (*ledger.Ledger).Runs)
 	for i := range runs {
 		runs[i] = runs[i].ForRunControl()
+	}
+	if c.speaks.Newest >= siteversion.Fourth {
+		model.AbridgeRuns(runs)
 	}
 	return runs, err
 }

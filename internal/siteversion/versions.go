@@ -122,7 +122,8 @@ var Steps = []Step{
 
 			"node/disks": "A place's note says where its proof lies, and has a twin and a stub. It names its machine, and when its twin was made. The previous program ignores them, so they are not gated.",
 
-			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs.",
+			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs. " +
+				"A list of runs for a program that speaks this version leaves out repeated detectors.",
 
 			"proto/nodeapi": "A store says whether its mount leaves no note on its machine. A readout says how long its backlog is. " +
 				"Samples of the boards say which events they are from, and may have checksums and the results of searches. A report of blocks says whose feeders a stop waits for, and whether only spilled events are left, which may be waiting for room. The previous program can ignore all of that.",

@@ -1,32 +1,13 @@
 package ledger
 
 import (
-	"fmt"
 	"testing"
-	"time"
 
-	"valmont.example/kestrel/internal/control/ledger/persist"
 	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/nodeapi"
-	"valmont.example/kestrel/internal/site/parts"
 )
-
-func TestOpenBugEveryRunInTheListRepeatsTheParts(t *testing.T) {
-	const runs = 10
-	r, names := newRig(t, 2), parts.Names{}
-	for i := range 1000 {
-		names[fmt.Sprint("part", i)] = "0-3"
-	}
-	r.fills.Get(1).Detector.Parts = names
-	for range runs - 1 {
-		r.nextRun(0)
-	}
-	r.cut(10*runs, true)
-	r.pass(5 * time.Second)
-	openbug.Expect(t, len(persist.MustJSON(r.Runs())) > runs*len(persist.MustJSON(names)), "the list of runs grows with the runs times the parts")
-}
 
 // The mover was paused, and its successor has meanwhile made the file again.
 func TestOpenBugAnOustedMoversFailedLookCountsAsALoss(t *testing.T) {

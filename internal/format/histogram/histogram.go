@@ -4,6 +4,7 @@
 package histogram
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -65,35 +66,26 @@ func UnevenAxis(column string, edges []float64) Axis {
 
 // Cell is a value's place on the axis: 0 for underflow, then one for each bin, and then one for overflow and NaN.
 func (a *Axis) Cell(value float64) int {
-	if a.Scale != 0 {
-		value *= a.Scale
-	}
-	if a.Uneven != nil && value >= a.Low && value < a.High {
-		return sort.Search(a.Bins, func(i int) bool { return a.Uneven[i] > value })
-	}
-	return evenCell(value, a.Low, a.High, a.Bins)
-}
-
-func evenCell(value, low, high float64, bins int) int {
-	switch {
-	case value < low:
-		return 0
-	case value < high: // multiplying first puts a whole number, such as a board's, in the right bin when it lies on an edge
-		return min(1+int((value-low)*float64(bins)/(high-low)), bins)
-	}
-	return bins + 1
+	var cell [1]uint32
+	a.AddCells(cell[:], []float64{value}, 1, 1)
+	return int(cell[0])
 }
 
 // AddCells adds to each of sums the Cell of one value, times factor. The values lie stride apart.
 func (a *Axis) AddCells(sums []uint32, values []float64, stride, factor int) {
-	if a.Scale != 0 || a.Uneven != nil {
-		for i := range sums {
-			sums[i] += uint32(factor * a.Cell(values[i*stride]))
+	scale, even := cmp.Or(a.Scale, 1), a.even()
+	for i := range sums {
+		cell := 0
+		switch value := values[i*stride] * scale; {
+		case value < a.Low:
+		case !(value < a.High):
+			cell = a.Bins + 1
+		case a.Uneven != nil:
+			cell = sort.Search(a.Bins, func(i int) bool { return a.Uneven[i] > value })
+		default:
+			cell = even.cell(value)
 		}
-		return
-	}
-	for i, low, high, bins := 0, a.Low, a.High, a.Bins; i < len(sums); i++ {
-		sums[i] += uint32(factor * evenCell(values[i*stride], low, high, bins))
+		sums[i] += uint32(factor * cell)
 	}
 }
 
@@ -102,9 +94,9 @@ func (a *Axis) Edges() []float64 {
 	if a.Uneven != nil {
 		return a.Uneven
 	}
-	edges := make([]float64, a.Bins+1)
+	edges, even := make([]float64, a.Bins+1), a.even()
 	for i := range edges {
-		edges[i] = a.Low + (a.High-a.Low)*float64(i)/float64(a.Bins)
+		edges[i] = even.edge(i)
 	}
 	edges[a.Bins] = a.High
 	return edges

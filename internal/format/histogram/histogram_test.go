@@ -54,3 +54,32 @@ func FuzzEntries(f *testing.F) {
 		}
 	})
 }
+
+func TestEvenBinsAgreeWithTheirPrintedEdges(t *testing.T) {
+	for _, axis := range []Axis{{Bins: 100, High: 1}, {Bins: 100, Low: -2.5, High: 2.5}, {Bins: 24, Low: -2.4, High: 2.4}, {Bins: 480, High: 480}, {Bins: 700, Low: 1e9, High: 1e9 + 0.07}} {
+		for bin, edge := range axis.Edges() {
+			values, cells := []float64{math.Nextafter(edge, math.Inf(-1)), edge}, make([]uint32, 2)
+			if axis.AddCells(cells, values, 1, 1); int(cells[0]) != bin || int(cells[1]) != bin+1 || axis.Cell(edge) != bin+1 {
+				t.Fatalf("on %+v, edge %d and the value before it are in cells %d and %d", axis, bin, cells[1], cells[0])
+			}
+		}
+	}
+}
+
+func BenchmarkAddCells(b *testing.B) {
+	axis, values, cells := Axis{Bins: 100, Low: -2.5, High: 2.5}, make([]float64, 1000), make([]uint32, 1000)
+	for i := range values {
+		values[i] = 2.4 * math.Sin(float64(i))
+	}
+	for b.Loop() {
+		axis.AddCells(cells, values, 1, 1)
+	}
+}
+
+func TestEdgesAreTheDecimalNumbersThatWereMeant(t *testing.T) {
+	for i, edge := range (&Axis{Bins: 24, Low: -2.4, High: 2.4}).Edges() {
+		if want := float64(2*i-24) / 10; edge != want {
+			t.Errorf("edge %d is %v, want %v", i, edge, want)
+		}
+	}
+}

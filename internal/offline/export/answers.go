@@ -81,5 +81,7 @@ func answerColumns(m *menu.Menu, answers []trial.Answer) []column {
 	for _, line := range slices.Sorted(maps.Keys(recorded)) {
 		columns = append(columns, scalar("recorded_"+line, func(r *row) bool { return slices.Contains(answers[r.id].Classes, line) }))
 	}
-	return columns
+	s := schema{byName: map[string]int{}, seen: map[[2]string]string{}}
+	s.add("", columns)
+	return s.columns
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/parquet-go/parquet-go"
@@ -57,5 +58,18 @@ func TestEveryTriedEventGetsARow(t *testing.T) {
 	}
 	if left, _ := os.ReadDir(dir); Answers(filepath.Join(dir, "a.csv"), m, answers) == nil || len(left) != 2 {
 		t.Errorf("an unknown format is accepted, or the folder has %v", left)
+	}
+}
+
+func TestAnswersSpellALineAsExportsDo(t *testing.T) {
+	m := menutest.Parse(t, strings.ReplaceAll(menutest.Text, "soft", "so-f.t"))
+	var names []string
+	for _, c := range answerColumns(m, []trial.Answer{{Classes: []string{"di-mu", "di_mu"}}}) {
+		names = append(names, c.name)
+	}
+	for _, want := range []string{"stage1_so_f_t", "line_so_f_t", "recorded_di_mu", "recorded_di_mu_2"} {
+		if !slices.Contains(names, want) {
+			t.Errorf("%s is not among %v", want, names)
+		}
 	}
 }

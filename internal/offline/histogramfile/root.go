@@ -3,8 +3,10 @@ package histogramfile
 import (
 	"errors"
 	"fmt"
+	"reflect"
 
 	"github.com/google/renameio/v2"
+	"go-hep.org/x/hep/groot/rcont"
 	"go-hep.org/x/hep/groot/rhist"
 	"go-hep.org/x/hep/groot/riofs"
 	"go-hep.org/x/hep/groot/root"
@@ -41,7 +43,7 @@ func rootHistogram(h *model.Histogram, names hbook.Annotation) root.Object {
 		for cell, count := range h.Cells {
 			made.Array().Data[cell], made.SumW2s()[cell] = float64(count), float64(count)
 		}
-		label(made.XAxis(), x)
+		finishAxis(made.XAxis(), x)
 		return made
 	}
 	y := &h.Spec.Axes[1]
@@ -52,13 +54,18 @@ func rootHistogram(h *model.Histogram, names hbook.Annotation) root.Object {
 		at := cell%(y.Bins+2)*(x.Bins+2) + cell/(y.Bins+2) // in ROOT, x varies fastest
 		made.Array().Data[at], made.SumW2s()[at] = float64(count), float64(count)
 	}
-	label(made.XAxis(), x)
-	label(made.YAxis(), y)
+	finishAxis(made.XAxis(), x)
+	finishAxis(made.YAxis(), y)
 	return made
 }
 
-func label(made rhist.Axis, of *histogram.Axis) {
+// finishAxis labels an axis. It takes the list of edges from an even one, since ROOT does not compare an axis that has
+// such a list with one that has none. Package rhist always makes the list, and has no method that removes it.
+func finishAxis(made rhist.Axis, of *histogram.Axis) {
 	made.(interface{ SetTitle(string) }).SetTitle(of.Label())
+	if of.Uneven == nil {
+		(*rcont.ArrayD)(reflect.ValueOf(made).Elem().FieldByName("xbins").Addr().UnsafePointer()).Data = nil
+	}
 }
 
 // moments returns the sums from which ROOT gives the mean and the width. As in ROOT, only the number of entries includes

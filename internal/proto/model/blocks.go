@@ -98,6 +98,10 @@ type RunInfo struct {
 	// wait for room in the disk buffer.
 	AwaitsRoom bool `json:"awaits_room,omitempty"`
 
+	// AsBefore means that Detector and Scenario are left out, since they equal those of the run before this one in its list.
+	// Only Kestrel's own programs get such lists.
+	AsBefore bool `json:"as_before,omitempty"`
+
 	StartedBy string    `json:"started_by"`
 	IDs       ids.Range `json:"ids"`      // of the blocks so far
 	Blocks    uint64    `json:"blocks"`   // whose beam time is over

@@ -55,6 +55,7 @@ func (c *Client) EachBlock(ctx context.Context, query BlockQuery, fn func(model.
 // Runs lists every run, oldest first.
 func (c *Client) Runs(ctx context.Context) ([]model.RunInfo, error) {
 	runs, err := rpc.Do(ctx, c.conn, CallRuns, rpc.None{}, 0)
+	model.CompleteRuns(runs)
 	for i := range runs {
 		runs[i] = runs[i].Exact()
 	}

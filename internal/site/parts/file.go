@@ -46,6 +46,12 @@ func (d Definitions) Names() Names {
 // Check checks the definitions, which a file has under key, for a detector with so many boards.
 func (d Definitions) Check(c *yamlfile.Checker, key string, detector int) {
 	r := resolver{defined: d, found: map[string]found{}}
+	r.check = func(name string, f found) { // a part is checked after those that it names, so a mistake is laid where it is
+		if f.err == nil {
+			f.err = Within(detector, f.boards)
+		}
+		c.Require(f.err == nil, key+"."+name, "%v", f.err)
+	}
 	folded, bytes := map[string]string{}, 0
 	for _, name := range slices.Sorted(maps.Keys(d)) {
 		at, other := key+"."+name, folded[strings.ToLower(name)]
@@ -56,11 +62,7 @@ func (d Definitions) Check(c *yamlfile.Checker, key string, detector int) {
 		if c.Err != nil {
 			return
 		}
-		boards, err := r.boards(name)
-		if err == nil {
-			err = Within(detector, boards)
-		}
-		c.Require(err == nil, at, "%v", err)
+		boards, _ := r.boards(name)
 		bytes += len(name) + len(boards.Ranges())
 		c.Require(bytes <= maxBytes, key, "the parts may take at most %d KiB, with their boards written as ranges", maxBytes>>10)
 	}
@@ -70,6 +72,7 @@ func (d Definitions) Check(c *yamlfile.Checker, key string, detector int) {
 type resolver struct {
 	defined Definitions
 	found   map[string]found
+	check   func(name string, f found) // if set, is told of each part once it is worked out
 }
 
 type found struct {
@@ -91,6 +94,9 @@ func (r resolver) boards(name string) (parcel.Set, error) {
 		r.found[name] = found{err: fmt.Errorf("the part %s is defined in terms of itself", name)}
 		f.boards, f.err = parse(list, r.boards)
 		r.found[name] = f
+	}
+	if r.check != nil {
+		r.check(name, f)
 	}
 	return f.boards, f.err
 }

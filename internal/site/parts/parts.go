@@ -36,7 +36,7 @@ func (e UnknownError) Error() string {
 var (
 	partName    = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_.-]{0,63}$`)
 	readoutName = regexp.MustCompile(`^(?i)readout-[0-9]+$`)
-	boardRange  = regexp.MustCompile(`^([0-9]+)(?:-([0-9]+))?$`)
+	boardRange  = regexp.MustCompile(`^([0-9]+|0[xX][[:xdigit:]]+)(?:-([0-9]+|0[xX][[:xdigit:]]+))?$`)
 )
 
 // Parse returns the boards in some lists. A list has numbers, ranges and names, with commas or spaces between them.
@@ -105,14 +105,22 @@ func parseRange(item string) (parcel.Set, error) {
 	if ends == nil {
 		return "", fmt.Errorf("%.70q is not a board, such as 7, a range, such as 120-179, or a part's name", item)
 	}
-	first, firstErr := strconv.ParseUint(ends[1], 10, 16)
-	last, lastErr := strconv.ParseUint(cmp.Or(ends[2], ends[1]), 10, 16)
+	first, firstErr := parseBoard(ends[1])
+	last, lastErr := parseBoard(cmp.Or(ends[2], ends[1]))
 	if firstErr != nil || lastErr != nil {
 		return "", fmt.Errorf("%.70q is not a board: no detector has numbers above %d", item, parcel.MaxMember)
 	} else if first > last {
 		return "", fmt.Errorf("%q is not a board or a range: it runs backwards", item)
 	}
 	return parcel.SetBelow(int(last) + 1).Minus(parcel.SetBelow(int(first))), nil
+}
+
+// parseBoard reads a decimal or hexadecimal number. A leading zero does not make it octal.
+func parseBoard(text string) (uint64, error) {
+	if digits, hexadecimal := strings.CutPrefix(strings.ToLower(text), "0x"); hexadecimal {
+		return strconv.ParseUint(digits, 16, 16)
+	}
+	return strconv.ParseUint(text, 10, 16)
 }
 
 // Over returns the names of both. Where both have a name, n's holds.

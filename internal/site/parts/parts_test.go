@@ -66,3 +66,24 @@ func TestDefinitions(t *testing.T) {
 		}
 	}
 }
+
+func TestBoardsMayBeWrittenInHexadecimal(t *testing.T) {
+	if boards, err := Names(nil).Parse("0x0b, 0x10-0X1F, 040"); err != nil || boards.Ranges() != "11, 16-31, 40" {
+		t.Errorf("the boards are %s, and the error is %v", boards.Ranges(), err)
+	}
+	for _, wrong := range []string{"0x", "0x10000", "0xg"} {
+		if _, err := Names(nil).Parse(wrong); err == nil {
+			t.Errorf("%s is taken", wrong)
+		}
+	}
+}
+
+func TestAMistakeIsLaidOnThePartThatHasIt(t *testing.T) {
+	for _, wrong := range []string{"1x", "9-7", "99", "nowhere"} {
+		c := &yamlfile.Checker{}
+		Definitions{"calibration": {"ecal", "laser"}, "ecal": {"0-3"}, "laser": {wrong}}.Check(c, "parts", 12)
+		if c.Err == nil || !strings.Contains(c.Err.Error(), "parts.laser") {
+			t.Errorf("with the laser on %s, the error is %v", wrong, c.Err)
+		}
+	}
+}
