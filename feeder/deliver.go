@@ -34,14 +34,39 @@ type remainder struct {
 	unended, endSent bool
 }
 
-// hearFinished takes the word that the site has finished a run while there was no connection, with the events below takenID.
-// If the program had written more and never heard of the run's end, those are lost.
-func (f *feeder) hearFinished(r *Run, takenID uint64) {
-	first := max(takenID, r.status.ReleasedBelow)
-	if slices.Contains(f.runs, r) && r.written && r.status.Ended == 0 && len(r.boundaries) > 0 && r.eventNs >= 0 && first < r.newest.id {
-		f.missed = []remainder{{run: r, unconfirmed: ids.Range{First: max(first, r.boundaries[0]), End: r.newest.id}, takenID: takenID, endSent: true}}
+// unheard is a run that the site has finished while there was no connection, so that the program never heard where it ended.
+type unheard struct {
+	run *Run
+	// takenID is how far the readout had taken it, once the readout has answered.
+	takenID  uint64
+	answered bool
+}
+
+// noteIfUnheard is called for a run that the readout will not ask for again.
+func (f *feeder) noteIfUnheard(r *Run) {
+	if r == f.lastChosen && r.status.Ended == 0 {
+		f.unheard = unheard{run: r}
 	}
-	f.forget(func(other *Run) bool { return other == r })
+}
+
+// hearFinished takes the word that the site has finished a run, with the events below takenID.
+func (f *feeder) hearFinished(r *Run, takenID uint64) {
+	if f.forget(func(other *Run) bool { return other == r }); f.unheard.run == r {
+		f.unheard.takenID, f.unheard.answered = takenID, true
+	}
+}
+
+// missed lists the events of the program's last run that the site has finished without, or may have.
+func (f *feeder) missed() []remainder {
+	r := f.unheard.run
+	if r == nil || r != f.lastChosen || r.status.Ended != 0 || len(r.boundaries) == 0 || r.eventNs < 0 {
+		return nil
+	}
+	first := max(f.unheard.takenID, r.status.ReleasedBelow, r.boundaries[0])
+	if first >= r.newest.id {
+		return nil
+	}
+	return []remainder{{run: r, unconfirmed: ids.Range{First: first, End: r.newest.id}, takenID: max(f.unheard.takenID, r.status.ReleasedBelow), endSent: true}}
 }
 
 // leavesRun reports whether a run goes on without this program.
@@ -96,11 +121,12 @@ func (f *feeder) deliver(ctx context.Context) error {
 	defer patience.Stop()
 	for before := []remainder(nil); ; {
 		left, changed := f.remainders(leavesRun)
-		if len(left) == 0 {
-			f.mu.Lock()
-			defer f.mu.Unlock()
-			return undelivered(f.missed)
-		} else if !slices.Equal(left, before) {
+		f.mu.Lock()
+		missed, answered := f.missed(), f.unheard.answered
+		f.mu.Unlock()
+		if len(left) == 0 && (len(missed) == 0 || answered) {
+			return undelivered(missed)
+		} else if left = append(left, missed...); !slices.Equal(left, before) {
 			before = left
 			patience.Reset(deliveryPatience)
 		}

@@ -174,3 +174,24 @@ func TestServeReturnsIfItsLastRunWasFinishedWhileTheReadoutWasAway(t *testing.T)
 		})
 	}
 }
+
+// The welcome for the next run comes before the answer about the last one. An older readout gives no answer.
+func TestServeSaysWhatItsLastRunLacksThoughTheNextHasStarted(t *testing.T) {
+	const noAnswer = 1
+	stillWriting := func(run *Run, _ func()) error { <-run.live.Done(); return ErrLastRun }
+	for _, finish := range []finish{func(*Run, func()) error { return ErrLastRun }, stillWriting} {
+		for taken, want := range map[uint64]error{108: nil, 104: ErrUndelivered, noAnswer: ErrUndelivered} {
+			withPlayer(t, finish, func(p *player) {
+				p.HangUp()
+				time.Sleep(time.Minute)
+				p.Welcome(model.Fill{Number: 4, Period: model.Period{Start: time.Now(), Block: time.Second}}, board.Status{})
+				if p.wantServing(); taken != noAnswer {
+					p.Tell(3, board.Status{TakenID: taken, ReleasedBelow: taken, Ended: board.Over})
+				}
+				if err := <-p.served; !errors.Is(err, want) {
+					t.Errorf("with the events below %d taken, Serve returns %v", taken, err)
+				}
+			})
+		}
+	}
+}

@@ -135,8 +135,9 @@ type feeder struct {
 	changed  chan struct{}
 	// kept lists the packets in the ring. It is used only over TCP, where this process frees them itself.
 	kept []packet
-	// missed is what the newest run had left, if the site finished it while there was no connection.
-	missed []remainder
+	// lastChosen is the run that the program has been given last.
+	lastChosen *Run
+	unheard    unheard
 	// serial counts the packets, which take the lanes in turn. Only the writer uses it.
 	serial uint64
 }
@@ -190,7 +191,7 @@ func (f *feeder) write(ctx context.Context, take func(context.Context, *Run) err
 		var r *Run
 		if at := slices.IndexFunc(f.runs, func(r *Run) bool { return !r.written && r.live.Err() == nil }); at >= 0 {
 			r = f.runs[at]
-			r.chosen = true
+			r.chosen, f.lastChosen = true, r
 		}
 		changed := f.changed
 		f.mu.Unlock()
@@ -246,7 +247,7 @@ func (f *feeder) admit(w board.Welcome, status board.Status, settings []byte, na
 			r.lengthNs = min(r.lengthNs, max(int64(next.began.Sub(r.began)), 0))
 			r.stopIfLongEnough()
 		}
-		at, f.runs, f.missed = len(f.runs), append(f.runs, next), nil
+		at, f.runs = len(f.runs), append(f.runs, next)
 	}
 	welcomed := f.runs[at]
 	f.forget(func(r *Run) bool { return r.order < welcomed.order && !slices.Contains(named, r) })
@@ -270,6 +271,7 @@ func (f *feeder) forget(over func(*Run) bool) {
 	f.runs = slices.DeleteFunc(f.runs, func(r *Run) bool {
 		if over(r) {
 			r.stop()
+			f.noteIfUnheard(r)
 		}
 		return over(r)
 	})

@@ -20,7 +20,8 @@ func compile(t *testing.T, name string) (program string) {
 
 func TestTheCHeaderKeepsItsRingInARunAndShowsAnOversizedEvent(t *testing.T) {
 	program := compile(t, "header")
-	for _, check := range []string{"patience", "oversize", "jump", "mark", "time", "little", "early", "behind", "outage", "clock", "restart", "finish", "finished-with", "finished-without", "leave", "posted"} {
+	for _, check := range []string{"patience", "oversize", "jump", "mark", "time", "little", "early", "behind", "outage", "clock", "restart", "finish", "finished-with", "finished-without",
+		"followed-with", "followed-without", "leave", "posted"} {
 		cmd := exec.Command(program, check)
 		cmd.Dir, cmd.Env = filepath.Dir(program), headerSettings
 		if out, err := cmd.CombinedOutput(); err != nil {

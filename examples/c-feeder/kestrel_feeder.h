@@ -73,7 +73,6 @@ struct kestrel_run {
   int64_t joined_ns;       // the beam time of this process's first welcome
   bool welcomed, join_due; // the readout has yet to hear of joined_ns
   bool ends, end_sent;     // the run is to end at its newest mark
-  bool missed;             // the site has finished it without some marked events, while there was no connection
   uint64_t ended, released_below, head_id; // as in the newest status
 };
 
@@ -91,6 +90,8 @@ struct kestrel_feeder {
   int file, link, run_count;
   int64_t seen, asked; // when the readout was last connected, and when the hello was sent
   struct kestrel_run runs[KESTREL_MAX_RUNS]; // oldest first
+  // The last run with events, if the site has finished it while there was no connection. The IDs from first to end are unconfirmed.
+  struct { uint64_t number, first, end; bool answered; } unheard;
   struct kestrel_packet staged;
   uint32_t ends[KESTREL_PACKET_EVENTS + 1], staged_bytes, crc_table[256];
   char *data;
@@ -414,8 +415,16 @@ static inline int64_t kestrel_began(const struct kestrel_feeder *f, const struct
   return beam_ns > 0 && (made < f->asked - KESTREL_CLOCK_SLACK_NS || made > now + KESTREL_CLOCK_SLACK_NS) ? now - beam_ns : began;
 }
 
-static inline void kestrel_take_status(struct kestrel_run *r, const struct kestrel_status *s) {
-  r->missed |= !r->welcomed && !r->ended && s->ended == KESTREL_OVER && r->event_ns >= 0 && r->marked_id > s->taken_id && r->marked_id > r->released_below;
+// kestrel_let_go is called for a run that the readout will not ask for again.
+static inline void kestrel_let_go(struct kestrel_feeder *f, const struct kestrel_run *r) {
+  bool doubted = f->doubted.waiting && f->doubted.start == r->start;
+  if ((r->event_ns < 0 && !doubted) || r->number == f->unheard.number) return;
+  f->unheard.number = r->number, f->unheard.first = r->released_below, f->unheard.answered = false;
+  f->unheard.end = r->ended || r->welcomed ? 0 : doubted ? f->doubted.id + 1 : r->next_id;
+}
+
+static inline void kestrel_take_status(struct kestrel_feeder *f, struct kestrel_run *r, const struct kestrel_status *s) {
+  if (s->ended == KESTREL_OVER) kestrel_let_go(f, r);
   r->ended = s->ended, r->released_below = s->released_below, r->head_id = s->taken_id;
 }
 
@@ -428,7 +437,7 @@ static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct k
   for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) { // earlier runs that the readout no longer names are over
     if (at == f->run_count && began - r->began < r->length_ns) r->length_ns = began > r->began ? began - r->began : 0, r->due_ns = r->marked_ns;
     if (r >= f->runs + at || (r->welcomed && !r->ended)) f->runs[kept++] = *r;
-    else free(r->boundaries);
+    else kestrel_let_go(f, r), free(r->boundaries);
   }
   struct kestrel_run *r = f->runs + kept - (f->run_count - at);
   if (r == f->runs + (f->run_count = kept)) {
@@ -439,8 +448,9 @@ static inline void kestrel_take_welcome(struct kestrel_feeder *f, const struct k
   }
   r->join_due = r->joined_ns > (int64_t)w->status.taken_ns && strstr(json, "\"beam_time_ns\":"); // an older readout would refuse it
   r->mark_every_ns = kestrel_advice(json, "\"mark_every_ns\":"), r->due_ns = r->marked_ns;
-  kestrel_take_status(r, &w->status);
-  r->welcomed = true, r->end_sent = false, r->next_block = w->status.next_block, r->sent_ns = w->status.taken_ns;
+  r->welcomed = true;
+  kestrel_take_status(f, r, &w->status);
+  r->end_sent = false, r->next_block = w->status.next_block, r->sent_ns = w->status.taken_ns;
 }
 
 static inline bool kestrel_receive(struct kestrel_feeder *f) {
@@ -450,8 +460,14 @@ static inline bool kestrel_receive(struct kestrel_feeder *f) {
   bool whole = body && recv(f->link, body, h.bytes, MSG_WAITALL) == h.bytes;
   if (whole && h.kind == KESTREL_WELCOME) kestrel_take_welcome(f, (struct kestrel_welcome *)body, body + sizeof(struct kestrel_welcome));
   if (whole && (h.kind == KESTREL_ERROR || h.kind == KESTREL_NOTICE)) fprintf(stderr, "the readout says: %s\n", body + 4);
-  for (int i = 0; whole && h.kind == KESTREL_STATUS && i < f->run_count; i++)
-    if (f->runs[i].number == *(uint64_t *)(body + sizeof(struct kestrel_status))) kestrel_take_status(&f->runs[i], (struct kestrel_status *)body);
+  if (whole && h.kind == KESTREL_STATUS) {
+    const struct kestrel_status *s = (struct kestrel_status *)body;
+    uint64_t number = *(uint64_t *)(body + sizeof *s);
+    for (int i = 0; i < f->run_count; i++)
+      if (f->runs[i].number == number) kestrel_take_status(f, &f->runs[i], s);
+    if (number == f->unheard.number && s->taken_id > f->unheard.first) f->unheard.first = s->taken_id;
+    f->unheard.answered |= number == f->unheard.number;
+  }
   free(body);
   return whole;
 }
@@ -522,8 +538,10 @@ static inline bool kestrel_finish(struct kestrel_feeder *f, bool end_run) {
   for (int64_t moved = 0;; kestrel_wait(f, 4)) {
     uint64_t left = 0;
     for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) left += kestrel_unconfirmed(r, on && !end_run) + (r->ends && !r->end_sent && !r->ended);
-    if (left == 0 && on && f->run_count > 0 && f->runs[f->run_count - 1].missed) return fputs("the site has finished the run without the last events\n", stderr), false;
-    if (left == 0) return true;
+    bool missed = f->unheard.first < f->unheard.end;
+    for (struct kestrel_run *r = f->runs; r < f->runs + f->run_count; r++) missed &= r->event_ns < 0 || r->number == f->unheard.number;
+    if (left == 0 && missed && f->unheard.answered) return fputs("the site has finished the run without the last events\n", stderr), false;
+    if (left == 0 && !missed) return true;
     if (left < least) least = left, moved = kestrel_clock(CLOCK_MONOTONIC);
     if (kestrel_clock(CLOCK_MONOTONIC) - moved >= f->patience_s * INT64_C(1000000000)) return fputs("the readout has not confirmed the last events\n", stderr), false;
   }

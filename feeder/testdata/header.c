@@ -106,6 +106,16 @@ int main(int argc, char **argv) {
     f->link = ends[1];
     return !kestrel_mark(f, r, 0, 7) || !kestrel_event(f, r, 7, 1, &(struct iovec){"payload", 8}) || kestrel_finish(f, true) != taken;
   }
+  if (argc > 1 && strncmp(argv[1], "followed", 8) == 0) { // the same, but the next run's welcome comes first
+    bool taken = strcmp(argv[1], "followed-with") == 0;
+    struct { struct kestrel_header header; struct kestrel_welcome welcome; } next = {
+        {KESTREL_WELCOME, sizeof next.welcome}, {.run = 2, .start = r->start + 1000000000, .block_ns = r->block_ns}};
+    struct { struct kestrel_header header; struct kestrel_status status; uint64_t run; } over = {{KESTREL_STATUS, 56}, {0, 0, 7 + taken, 7 + taken, 0, KESTREL_OVER}, 1};
+    int ends[2];
+    if (socketpair(AF_UNIX, SOCK_STREAM, 0, ends) || write(ends[0], &next, sizeof next) < 0 || write(ends[0], &over, sizeof over) < 0) return 1;
+    f->link = ends[1], r->welcomed = false;
+    return !kestrel_mark(f, r, 0, 7) || !kestrel_event(f, r, 7, 1, &(struct iovec){"payload", 8}) || kestrel_finish(f, true) != taken;
+  }
   if (argc > 1 && strcmp(argv[1], "leave") == 0) { // the last event's ID has jumped, and the one before is taken and has no result
     struct { struct kestrel_header header; struct kestrel_status status; uint64_t run; } taken = {{KESTREL_STATUS, 56}, {1, 2, 8, 0, 0, 0}, 1};
     int ends[2];

@@ -16,6 +16,8 @@
 
 The first form of the answer said only that the run was over. The tester of a fill's end then forced a stop while the feeders were away, and `Serve` returned nil for 500 events that were in no run. So the readout now saves how far it took the last run that it let go, and both libraries fail if they had written more.
 
+That still failed if the next fill had started, as the tester of the clients found: `Serve` returned nil for 1,996 lost events. The new run's welcome came before the answer, and made both libraries forget the old run. They now note any run that they let go without having heard its end, and its events count as unconfirmed until the answer says otherwise. `TestServeSaysWhatItsLastRunLacksThoughTheNextHasStarted` and the header's checks `followed-with` and `followed-without` show it.
+
 **Tests.** `TestServeReturnsIfItsLastRunWasFinishedWhileTheReadoutWasAway`, `TestAFeederIsToldOfARunThatWasFinishedWhileItWasAway` and `TestAFillIsFinishedOnlyOnceItHasEndedAndIsNoLongerHeld`.
 
 **Cost.** One message of 32 bytes for each held run, when a feeder connects again, and one more field in a readout's state file.
