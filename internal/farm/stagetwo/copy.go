@@ -17,12 +17,17 @@ import (
 
 // These constants bound a task's memory, whatever the size of its segments.
 const (
-	readsAtOnce   = 16
-	windowEvents  = 64       // fetched and sorted together, whatever their size
-	mostDoublings = 8        // of that number, for small events
-	windowBytes   = 16 << 20 // of a window that has been doubled
-	parcelBytes   = 32 << 20 // of events, after which a sheet is cut
+	readsAtOnce      = 16
+	windowEvents     = 64       // fetched and sorted together, until their size is known
+	mostWindowEvents = 16 << 10 // for small events
+	windowBytes      = 16 << 20 // of a window of more than one event
+	parcelBytes      = 32 << 20 // of events, after which a sheet is cut
+	// summaryWeight is how often a summary's bytes count toward those limits. It holds a parcel's summaries to 16 MiB.
+	summaryWeight = 4
 )
+
+// weighed is what an event counts toward windowBytes and parcelBytes.
+func weighed(e parcel.Stored) int { return e.Bytes() + (summaryWeight-1)*len(e.Summary) }
 
 // byFill is a set of events that may belong to several fills.
 type byFill map[ids.Fill]ids.Set
@@ -87,18 +92,19 @@ func (r *Runner) scan(ctx context.Context, in *input, want byFill, fn func(fill 
 	})
 }
 
-// A fetcher returns copies of the events with the given IDs, which are sorted. It fails with errTooMuch if they have more
-// than most bytes.
+// A fetcher returns copies of the events with the given IDs, which are sorted. It fails with errTooMuch if they are
+// [weighed] at more than most bytes.
 type fetcher func(window []uint64, most int) ([]parcel.Stored, error)
 
 var errTooMuch = errors.New("the events are too large to be fetched together")
 
 // sheetWriter adds sheets, and the events that they hold, to a segment. It fetches a window of events at a time. Each
-// fetch costs a few round trips, so the window grows for as long as the events are small, as summaries are.
+// fetch costs a few round trips, so the window grows for as long as the events are small, as most summaries are. It shrinks
+// when they are large.
 type sheetWriter struct {
 	*Runner
-	add       func(*parcel.Parcel) error
-	doublings int // of the window
+	add    func(*parcel.Parcel) error
+	window int // in events; 0 before the first fetch
 }
 
 // write adds a sheet with its events in ID order. It makes one parcel,
@@ -135,21 +141,22 @@ func (w *sheetWriter) write(s *parcel.Sheet, fetch fetcher) error {
 
 // next fetches a window of events from the start of a list.
 func (w *sheetWriter) next(left []uint64, fetch fetcher) (events []parcel.Stored, bytes int, err error) {
-	window, most := left[:min(len(left), windowEvents<<w.doublings)], windowBytes
-	if len(window) <= windowEvents {
+	w.window = cmp.Or(w.window, windowEvents)
+	window, most := left[:min(len(left), w.window)], windowBytes
+	if len(window) == 1 {
 		most = math.MaxInt
 	}
 	rewind := w.scratch.mark()
 	if events, err = fetch(window, most); errors.Is(err, errTooMuch) {
 		rewind()
-		w.doublings = 0
+		w.window = min(len(window)/2, windowEvents)
 		return w.next(left, fetch)
 	}
 	for _, e := range events {
-		bytes += e.Bytes()
+		bytes += weighed(e)
 	}
-	if len(window) == windowEvents<<w.doublings && bytes < windowBytes/4 && w.doublings < mostDoublings {
-		w.doublings++
+	if len(window) == w.window && bytes < windowBytes/4 {
+		w.window = min(2*w.window, mostWindowEvents)
 	}
 	return events, bytes, err
 }
@@ -165,7 +172,7 @@ func (r *Runner) fetch(ctx context.Context, inputs []input, fill ids.Fill, windo
 	found := make([][]parcel.Stored, len(inputs))
 	if err := r.readEach(ctx, len(inputs), func(ctx context.Context, i int) error {
 		return r.scan(ctx, &inputs[i], byFill{fill: inputs[i].held[fill].Intersect(want)}, func(_ ids.Fill, e parcel.Stored) error {
-			if e = keep(e); bytes.Add(int64(e.Bytes())) > int64(most) {
+			if e = keep(e); bytes.Add(int64(weighed(e))) > int64(most) {
 				return errTooMuch
 			}
 			found[i] = append(found[i], e)

@@ -70,7 +70,7 @@ func (r *Runner) judge(ctx context.Context, task *nodeapi.Task) (nodeapi.Commit,
 		r.events.Add(set.Len())
 	}
 	r.enter(model.Judging)
-	if err := cmp.Or(j.judgeAll(ctx, undecided), j.stash.err); err != nil {
+	if err := cmp.Or(j.judgeAll(ctx, undecided), j.stash.failure()); err != nil {
 		return nodeapi.Commit{}, err
 	}
 	if !task.ConfirmsAll(j.crashes, r.Node.Name()) {
@@ -176,7 +176,10 @@ func (j *judging) produce(ctx context.Context, undecided byFill, add func(judge.
 			j.recheck = new(c)
 			j.recheck.Data = slices.Clone(c.Data)
 		}
-		return cmp.Or(add(c), j.stash.err)
+		if c.Menu.KeepsSummaries() {
+			c.KeepSummary = j.stash.keeper(nodeapi.EventRef{Fill: fill, ID: e.ID})
+		}
+		return cmp.Or(add(c), j.stash.failure())
 	})
 }
 
@@ -194,8 +197,6 @@ func (j *judging) consume(judged judge.Judged) {
 	} else if judged.Panicked || judged.Fatal {
 		j.crashes = append(j.crashes, event)
 	}
-	j.stash.add(event, judged.Summary)
-	judged.Summary = nil
 	j.verdicts[event] = judged
 }
 

@@ -4,19 +4,22 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
-// stashMemoryBytes is how much of its summaries a judge task keeps in memory.
-const stashMemoryBytes = 32 << 20
+// stashMemoryBytes is half of the 32 MiB of summaries that a task may hold. The other half is for the parcel that it writes.
+const stashMemoryBytes = 16 << 20
 
 // stash holds a judge task's summaries until its result is written. Kept tables can be far larger than their events, so
 // the summaries beyond stashMemoryBytes go to a file. That has no name, and so vanishes even if the process is killed.
 type stash struct {
-	dir         string
+	dir string
+
+	mu          sync.Mutex // held to add summaries; they are read only once all have been added
 	summaries   map[nodeapi.EventRef]stashed
 	memoryBytes int
 	file        *os.File
@@ -32,9 +35,23 @@ type stashed struct {
 	sum     uint64
 }
 
-// add keeps a summary, or sets s.err.
+// keeper returns an event's [judge.Case.KeepSummary].
+func (s *stash) keeper(event nodeapi.EventRef) func([]byte) {
+	return func(summary []byte) { s.add(event, summary) }
+}
+
+func (s *stash) failure() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+// add keeps a summary in place of any that the event had, or sets s.err.
 func (s *stash) add(event nodeapi.EventRef, summary []byte) {
-	if len(summary) == 0 || s.err != nil {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.memoryBytes -= len(s.summaries[event].summary)
+	if delete(s.summaries, event); len(summary) == 0 || s.err != nil {
 		return
 	}
 	if s.summaries == nil {

@@ -52,7 +52,7 @@ func hotSummary(id uint64) []byte {
 }
 
 // judgeHotStream writes the result twice, as happens if a store fails.
-func judgeHotStream(t *testing.T, events uint64, dir string, onParcel func(*parcel.Parcel)) error {
+func judgeHotStream(t *testing.T, events uint64, summaryOf func(id uint64) []byte, dir string, onParcel func(*parcel.Parcel)) error {
 	h := &hotStream{shelf: &shelf{onParcel: onParcel, writes: 2}}
 	h.node.menu = menutest.Parse(t, menutest.Keeping("keep: {tables: toy_sum}"))
 	toys := map[uint64]toy{}
@@ -63,7 +63,8 @@ func judgeHotStream(t *testing.T, events uint64, dir string, onParcel func(*parc
 	r := &Runner{Config: Config{Stores: h, Dir: dir}, Clock: pace.System, Menus: h, Pipeline: new(judge.Pipeline)}
 	r.Judge = func(_ context.Context, produce func(func(judge.Case) error) error, consume func(judge.Judged)) error {
 		return produce(func(c judge.Case) error {
-			consume(judge.Judged{Verdict: parcel.Verdict{Range: ids.One(c.ID), Outcome: summarised}, Fill: c.Fill, Summary: hotSummary(c.ID)})
+			c.KeepSummary(summaryOf(c.ID))
+			consume(judge.Judged{Verdict: parcel.Verdict{Range: ids.One(c.ID), Outcome: summarised}, Fill: c.Fill})
 			return nil
 		})
 	}
@@ -73,16 +74,27 @@ func judgeHotStream(t *testing.T, events uint64, dir string, onParcel func(*parc
 
 // It measures the heap, and so does not run in parallel.
 func TestAHotStreamIsJudgedInBoundedMemory(t *testing.T) {
-	const events = 3000 // whose summaries have 250 MiB
+	for name, c := range map[string]struct {
+		events    uint64 // whose summaries have about 250 MiB
+		summaryOf func(id uint64) []byte
+	}{
+		"many":  {3000, hotSummary},
+		"large": {64, func(id uint64) []byte { return slices.Repeat([]byte{byte(id)}, 4<<20) }},
+	} {
+		t.Run(name, func(t *testing.T) { checkHotStream(t, c.events, c.summaryOf) })
+	}
+}
+
+func checkHotStream(t *testing.T, events uint64, summaryOf func(id uint64) []byte) {
 	var before, now runtime.MemStats
 	var written uint64
 	var held int64
 	runtime.GC()
 	runtime.ReadMemStats(&before)
 	dir := t.TempDir()
-	err := judgeHotStream(t, events, dir, func(p *parcel.Parcel) {
+	err := judgeHotStream(t, events, summaryOf, dir, func(p *parcel.Parcel) {
 		for _, e := range p.Events {
-			if e.ID != written || !bytes.Equal(e.Summary, hotSummary(e.ID)) {
+			if e.ID != written || !bytes.Equal(e.Summary, summaryOf(e.ID)) {
 				t.Fatalf("event %d is in place %d, or has another's summary", e.ID, written)
 			}
 			written++
@@ -92,7 +104,7 @@ func TestAHotStreamIsJudgedInBoundedMemory(t *testing.T) {
 		held = max(held, int64(now.HeapAlloc)-int64(before.HeapAlloc))
 		runtime.KeepAlive(p)
 	})
-	if err != nil || written != events || held > 80<<20 {
+	if err != nil || written != events || held > 32<<20 {
 		t.Errorf("wrote %d summaries, and held %d MiB: %v", written, held>>20, err)
 	}
 	if left, _ := os.ReadDir(dir); len(left) > 0 {
@@ -101,7 +113,7 @@ func TestAHotStreamIsJudgedInBoundedMemory(t *testing.T) {
 }
 
 func TestATaskThatCannotSetSummariesAsideWritesNothing(t *testing.T) {
-	if err := judgeHotStream(t, 1500, filepath.Join(t.TempDir(), "gone"), func(*parcel.Parcel) { t.Error("it wrote a parcel") }); err == nil {
+	if err := judgeHotStream(t, 1500, hotSummary, filepath.Join(t.TempDir(), "gone"), func(*parcel.Parcel) { t.Error("it wrote a parcel") }); err == nil {
 		t.Error("it gave no error")
 	}
 }

@@ -43,7 +43,7 @@ func (j *judging) resultFetcher(ctx context.Context, s *parcel.Sheet, m *menu.Me
 		var unread []parcel.Stored
 		var toRead []uint64
 		for _, id := range window {
-			if most -= j.stash.bytesOf(nodeapi.EventRef{Fill: s.Fill, ID: id}); most < 0 {
+			if most -= summaryWeight * j.stash.bytesOf(nodeapi.EventRef{Fill: s.Fill, ID: id}); most < 0 {
 				return nil, errTooMuch
 			}
 			if boards, isCut := cutTo(id); isCut && boards.Empty() {

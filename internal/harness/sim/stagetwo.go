@@ -158,7 +158,10 @@ func (r *runner) judge(ctx context.Context, produce func(func(judge.Case) error)
 			r.seen["suspect"]++
 			v.Outcome = parcel.Outcome{Reason: parcel.Suspect}
 		}
-		consume(judge.Judged{Verdict: v, Fill: c.Fill, Bytes: len(c.Data), Summary: summaryOf(c.Fill, c.ID, c.Setting.Menu, v.Outcome)})
+		if c.KeepSummary != nil {
+			c.KeepSummary(summaryOf(c.Fill, c.ID, c.Setting.Menu, v.Outcome))
+		}
+		consume(judge.Judged{Verdict: v, Fill: c.Fill, Bytes: len(c.Data)})
 		return nil
 	})
 }

@@ -50,6 +50,7 @@ type Batch struct {
 	examine    []func(*menu.Evaluator)     // unless empty, each event's [Case.Examine]
 	onProbe    func(longest time.Duration) // unless nil, gets the time of each judgement alone
 	onSummary  func([]byte)                // unless nil, gets the summary that each judgement alone makes, or nil
+	summaryTo  []func([]byte)              // unless empty, each event's [Case.KeepSummary]
 	onResult   func(i int, r *result)
 }
 
@@ -85,6 +86,9 @@ func (b Batch) part(from, to int) Batch {
 	}
 	if len(b.examine) > 0 {
 		b.examine = b.examine[from:to]
+	}
+	if len(b.summaryTo) > 0 {
+		b.summaryTo = b.summaryTo[from:to]
 	}
 	return b
 }

@@ -86,6 +86,7 @@ func (l *lane) decide(at int) bool {
 	if e.endStage(ev, effort{}, first, !j.Full && !j.Partly && !j.Setting.Early); both {
 		e.endStage(ev, first, effortOf(ev), true)
 		l.describeFinal(r)
+		l.handOverSummary(e)
 	}
 	if l.filling.filler != nil {
 		l.fill(e)
@@ -119,6 +120,20 @@ func (l *lane) describeFinal(r *result) {
 	if r.outcome.Reason == parcel.Debug && !l.config.Quiet && l.logged.Add(1) <= loggedFailures*int64(l.config.Workers) {
 		slog.Warn("event goes to debug", "run", l.event.Fill, "id", l.event.ID, "cause", ev.Failure())
 	}
+}
+
+// handOverSummary calls an event's [Case.KeepSummary], unless the batch's caller has left.
+func (l *lane) handOverSummary(e *entry) {
+	j := l.job
+	if len(j.summaryTo) == 0 {
+		return
+	}
+	j.results.RLock()
+	defer j.results.RUnlock()
+	if !j.left {
+		j.summaryTo[e.index](e.result.summary)
+	}
+	e.result.summary = nil
 }
 
 // examine calls an event's [Case.Examine], unless the batch's caller has left.

@@ -42,6 +42,10 @@ type Case struct {
 	// an evaluator with the event loaded. If it asks for a table that has yet to be computed, it is called again later, so
 	// only its last call counts. An algorithm that kills or hangs its process on the event is among the evaluator's failures.
 	Examine func(*menu.Evaluator)
+	// KeepSummary, unless it is nil, gets the event's summary as soon as that is made, in place of [Judged.Summary]. So the
+	// pipeline holds no summaries, which can be far larger than their events. It is called from another goroutine for each
+	// judgement, with nil if that made none, and only its last call counts. All cases of one menu must have it, or none.
+	KeepSummary func(summary []byte)
 }
 
 // Judged is the outcome of a Case. The verdict is the menu's judgement of the boards that are present, and its Boards
@@ -135,7 +139,7 @@ func (ps *Pipelines) Close() error {
 
 func (c *chunk) empty() {
 	c.IDs, c.Skip, c.out, c.judged = c.IDs[:0], c.Skip[:0], c.out[:0], c.judged[:0]
-	c.examine, c.blocks = c.examine[:0], c.blocks[:0]
+	c.examine, c.summaryTo, c.blocks = c.examine[:0], c.summaryTo[:0], c.blocks[:0]
 	c.end, c.done = c.OffsetsAt+tableBytes, nil
 }
 
@@ -198,11 +202,20 @@ func (p *Pipeline) load(c *chunk, next *Case) {
 	if c.fatal = next.Menu.Instances(next.Failing); next.Examine != nil {
 		c.examine = append(c.examine, next.Examine)
 	}
+	beamNs := (&event.Event{Data: arena.Bytes, Offsets: offsets}).BeamTime()
+	if keep := next.KeepSummary; keep != nil {
+		c.summaryTo = append(c.summaryTo, func(made []byte) {
+			if made != nil {
+				summary.SetBeamTime(made, beamNs)
+			}
+			keep(made)
+		})
+	}
 	c.IDs, c.Skip, c.out = append(c.IDs, next.ID), append(c.Skip, next.Suspect), append(c.out, parcel.Outcome{Reason: parcel.Suspect})
 	c.blocks = append(c.blocks, next.Block)
 	c.judged = append(c.judged, Judged{
 		Verdict: parcel.Verdict{Range: ids.One(next.ID), Boards: missing}, Fill: next.Fill, Menu: next.Menu, Bytes: len(next.Data),
-		beamNs: (&event.Event{Data: arena.Bytes, Offsets: offsets}).BeamTime(),
+		beamNs: beamNs,
 	})
 }
 
