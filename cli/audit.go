@@ -120,9 +120,13 @@ func auditText(r audit.Result, fromSeed bool) string {
 	if fromSeed {
 		against = "the generator"
 	}
+	kept := fmt.Sprintf("%d saved and quarantined events", r.Kept-r.Summarised)
+	if r.Summarised > 0 {
+		kept += fmt.Sprintf(" and of %d summarised ones", r.Summarised)
+	}
 	lines := []string{
 		fmt.Sprintf("Run %d: %d blocks, %d events, %d rejected, %d saved.", r.Run, r.Blocks, r.Events, r.Totals.Rejected, r.Totals.Saved),
-		fmt.Sprintf("%d copies of %d saved and quarantined events agree with %s.", r.Copies, r.Kept, against),
+		fmt.Sprintf("%d copies of %s agree with %s.", r.Copies, kept, against),
 		fmt.Sprintf("%d events were judged again.", r.Rejudged),
 	}
 	if r.Open > 0 {

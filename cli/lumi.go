@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,7 +23,7 @@ func newLumiCommand(o *options) *cobra.Command {
 	var chosen selection
 	var good, cms, allRuns bool
 	var allow, lines, needs []string
-	var exported string
+	var exported, stream string
 	cmd := &cobra.Command{
 		Use:   "lumi",
 		Short: "Give live time and effective prescales by block, or the list of good blocks",
@@ -32,16 +33,21 @@ func newLumiCommand(o *options) *cobra.Command {
 bad board, once control has checked that their boards were live. It prints them
 as JSON from run numbers to inclusive ranges of blocks. For a line's yield add --line, which
 leaves out the blocks in which that line was off at any time, or failed on an event.
+With --stream, it also leaves out those in which the line did not feed that stream.
 With --needs, only those boards must be neither masked nor bad. For CMS's tools add --cms.
 
 A late result can change a block that has dead time, and raises its revision. With --exported,
-the command fails unless that folder has a file of each closed block, of the revision that it describes.`,
-		Example: "  kestrel lumi --run 7 --line d0\n  kestrel lumi --all-runs --good --line d0 --allow masked",
+the command fails unless each export in that folder has a file of each closed block, of the revision
+that it describes. With --line it checks the exports that have that line's events, and that they lack none.`,
+		Example: "  kestrel lumi --run 7 --line d0\n  kestrel lumi --all-runs --good --line d0 --allow masked\n  kestrel lumi --good --line z --stream muons --exported export",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			allowed, err := lumi.ParseFlaws(allow)
 			if err != nil {
 				return fmt.Errorf("--allow: %w", err)
+			}
+			if cmd.Flags().Changed("stream") && len(lines) == 0 && !cmd.Flags().Changed("exported") {
+				return errors.New("--stream would have no effect without --line or --exported")
 			}
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run model.RunInfo, q archive.Query) (err error) {
 				noticeFlagsOfCopy(cmd, r, run)
@@ -52,15 +58,14 @@ the command fails unless that folder has a file of each closed block, of the rev
 					}
 					runs = withoutLostRuns(cmd, runs)
 				}
-				if cmd.Flags().Changed("exported") {
-					err = checkExported(cmd.Context(), r, runs, q.Blocks, exported)
-				} else {
-					err = warnOfRevisions(cmd, r, runs, q.Blocks)
+				each := exposures(func(emit func(lumi.Block) error) error { return eachExposure(cmd.Context(), r, runs, q, lines, emit) })
+				sources := &yieldSources{reader: r, runs: runs, blocks: q.Blocks, lines: lines}
+				if cmd.Flags().Changed("stream") {
+					sources.stream = &stream
 				}
-				if err != nil {
+				if each, err = fitToExports(cmd, each, sources, exported); err != nil {
 					return err
 				}
-				each := exposures(func(emit func(lumi.Block) error) error { return eachExposure(cmd.Context(), r, runs, q, lines, emit) })
 				if cmd.Flags().Changed("needs") {
 					needed, err := neededBoards(cmd.Context(), r, runs, needs)
 					if err != nil {
@@ -85,9 +90,28 @@ the command fails unless that folder has a file of each closed block, of the rev
 	flags.StringSliceVar(&allow, "allow", nil, "`flaws` that a good block may have: dead_time, incomplete, masked, late, line_failed, empty, outage, fallback, bad_boards, unchecked")
 	flags.StringSliceVar(&needs, "needs", nil, "the `boards` that must be sound in a good block, such as tracker,ecal or 0-423,440 (default: all)")
 	flags.StringVar(&exported, "exported", "", "fail unless this `folder` has exported files of the closed blocks, at their present revisions")
+	flags.StringVar(&stream, "stream", "", "the stream whose export you will add up, or '' for the export of all saved events")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "run")
 	cmd.MarkFlagsMutuallyExclusive("all-runs", "block")
 	return cmd
+}
+
+// fitToExports checks the folder, if one is given, and otherwise warns of what could make an export unfit.
+func fitToExports(cmd *cobra.Command, each exposures, sources *yieldSources, folder string) (exposures, error) {
+	hasFolder := cmd.Flags().Changed("exported")
+	if hasFolder || len(sources.lines) > 0 {
+		if err := sources.read(cmd.Context()); err != nil {
+			return nil, err
+		}
+	}
+	if hasFolder {
+		return sources.fitted(each), sources.checkExported(cmd.Context(), folder)
+	} else if sources.stream != nil {
+		each = sources.fitted(each)
+	} else {
+		sources.warnOfChanges(cmd)
+	}
+	return each, warnOfRevisions(cmd, sources.reader, sources.runs, sources.blocks)
 }
 
 // withoutLostRuns leaves out the runs that a recovery has lost, and says so.

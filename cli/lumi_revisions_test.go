@@ -17,7 +17,7 @@ func TestLiveTimeIsNotGivenForFilesOfAnEarlierRevision(t *testing.T) {
 	check := func(wantError, wantNotice string) {
 		t.Helper()
 		runs, _ := c.Runs(t.Context())
-		err := checkExported(t.Context(), c.Reader, runs, archive.AllBlocks, dir)
+		err := sourcesOf(t, c, archive.AllBlocks, nil).checkExported(t.Context(), dir)
 		if (err == nil) != (wantError == "") || err != nil && !strings.Contains(err.Error(), wantError) {
 			t.Errorf("got the error %v, want %q", err, wantError)
 		}
@@ -53,11 +53,10 @@ func TestLiveTimeIsNotGivenForAClosedBlockWithoutAFile(t *testing.T) {
 	if _, err := export.Run(t.Context(), config); err != nil {
 		t.Fatal(err)
 	}
-	runs, _ := c.Runs(t.Context())
-	if err := checkExported(t.Context(), c.Reader, runs, archive.AllBlocks, dir); err == nil || !strings.Contains(err.Error(), "has no exported file of run 1, blocks 1") {
+	if err := sourcesOf(t, c, archive.AllBlocks, nil).checkExported(t.Context(), dir); err == nil || !strings.Contains(err.Error(), "has no exported file of run 1, blocks 1") {
 		t.Errorf("got the error %v, want one that names the block without a file", err)
 	}
-	if err := checkExported(t.Context(), c.Reader, runs, ids.One(0), dir); err != nil {
+	if err := sourcesOf(t, c, ids.One(0), nil).checkExported(t.Context(), dir); err != nil {
 		t.Errorf("the block that was exported is refused: %v", err)
 	}
 }

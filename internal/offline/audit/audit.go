@@ -65,6 +65,8 @@ type Result struct {
 	Spoiled  uint64       `json:"spoiled"` // incomplete events that the scenario's `bad` explains
 	Totals   model.Totals `json:"totals"`  // counted from the sheets on the stores
 
+	// Summarised counts those of Kept that are neither saved nor quarantined.
+	Summarised uint64 `json:"summarised,omitempty"`
 	// Unread counts the copies whose stores did not answer. They are no violation, but the audit is then unfinished.
 	Unread     uint64 `json:"copies_unread,omitempty"`
 	unanswered error  // the first of their errors
@@ -79,6 +81,7 @@ func (r *Result) Add(o Result) {
 	r.Open += o.Open
 	r.Events += o.Events
 	r.Kept += o.Kept
+	r.Summarised += o.Summarised
 	r.Copies += o.Copies
 	r.Rejudged += o.Rejudged
 	r.Spoiled += o.Spoiled

@@ -23,6 +23,7 @@ func (b *blockAudit) checkCopies(ctx context.Context, stores []string) (sound []
 	var held ids.Set
 	for _, d := range b.digests {
 		held.AddSet(d.Sheet.IDs())
+		b.result.Summarised += d.Sheet.Select(func(v *parcel.Verdict) bool { return v.Reason == parcel.Summarised }).Len()
 	}
 	first := digests{}
 	b.result.Kept = held.Len()

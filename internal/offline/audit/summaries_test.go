@@ -46,7 +46,7 @@ func TestSoundSummariesPass(t *testing.T) {
 	unseeded.Scenario, unseeded.Source = nil, nil
 	r := mustRun(t, seeded)
 	n := r.Totals
-	if r.Found > 0 || r.Copies != 2*r.Kept || n.Summaries < 100 || n.Streams["scouting"] == 0 || r.Kept <= n.Saved+n.Incomplete {
+	if r.Found > 0 || r.Copies != 2*r.Kept || n.Summaries < 100 || n.Streams["scouting"] == 0 || r.Summarised == 0 || r.Kept != r.Summarised+n.Saved+n.Incomplete {
 		t.Errorf("%+v", r)
 	}
 	var cutDown uint64

@@ -209,7 +209,7 @@ func newSchema(menus ...*menu.Menu) *schema {
 			name := spelling(x.streams, stream.Name)
 			s.add("stream "+name, ofKind([]column{scalar("stream_"+name, func(r *row) bool {
 				number := r.menu.stream(name)
-				return r.Reason != parcel.Incomplete && r.Streams.Has(number) || r.menu.keep != nil && r.Summaries.Has(number)
+				return r.Reason != parcel.Incomplete && (r.Streams.Has(number) || r.standsForSummary() && r.Summaries.Has(number))
 			})}))
 		}
 		for _, line := range m.Lines {

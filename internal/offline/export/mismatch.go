@@ -11,48 +11,71 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// Mismatches checks a folder's files of some blocks of a run, in every stream and format, and changes nothing. It returns
-// the blocks that have a file, and those of them with a file that is damaged or is not of the reader's revision.
-func Mismatches(ctx context.Context, r *archive.Reader, run model.RunInfo, blocks ids.Range, dir string) (found, mismatched ids.Set, _ error) {
+// Found is a folder's files of a run in one stream and format.
+type Found struct {
+	Stream string
+	Format Format
+	// Blocks have a file. Mismatched is those of them whose file is damaged, or is not of the reader's revision.
+	Blocks, Mismatched ids.Set
+}
+
+// Find checks a folder's files of some blocks of a run, and changes nothing. It returns each export that has any of them.
+func Find(ctx context.Context, r *archive.Reader, run model.RunInfo, blocks ids.Range, dir string) (all []Found, _ error) {
 	exports, err := exportsIn(dir, run.Number)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
+	}
+	for _, c := range exports {
+		if formerSetting.MatchString(c.Stream) && r.CheckStream(ctx, run, c.Stream) != nil {
+			continue // findFiles gives these files to their stream
+		}
+		c.Reader, c.Workers, c.Blocks = r, archive.BlocksAtOnce(), blocks
+		found, err := newExporter(c).find(ctx, run)
+		if err != nil {
+			return nil, err
+		} else if len(found.Blocks) > 0 {
+			all = append(all, found)
+		}
+	}
+	return all, nil
+}
+
+// formerSetting matches the ending with which the third release named the raw file of a block's second setting.
+var formerSetting = regexp.MustCompile(`\.\d+$`)
+
+func (e *exporter) find(ctx context.Context, run model.RunInfo) (Found, error) {
+	found := Found{Stream: e.Stream, Format: e.Format}
+	files, err := e.findFiles(ctx, run)
+	if err != nil {
+		return found, err
+	}
+	revisions, err := e.readRevisions(ctx, files)
+	if err != nil {
+		return found, err
 	}
 	recorded := map[uint64][]revision{} // by block
-	for _, c := range exports {
-		c.Reader, c.Workers = r, archive.BlocksAtOnce()
-		e := newExporter(c)
-		files, err := e.findFiles(ctx, run)
-		if err != nil {
-			return nil, nil, err
+	for i, f := range files {
+		if f.aside {
+			continue
 		}
-		revisions, err := e.readRevisions(ctx, files)
-		if err != nil {
-			return nil, nil, err
+		found.Blocks.Add(f.blocks.Clip(e.Blocks))
+		if uint64(len(revisions[i])) != f.blocks.Len() {
+			found.Mismatched.Add(f.blocks.Clip(e.Blocks))
 		}
-		for i, f := range files {
-			if f.aside {
-				continue
-			}
-			found.Add(f.blocks.Clip(blocks))
-			if uint64(len(revisions[i])) != f.blocks.Len() {
-				mismatched.Add(f.blocks.Clip(blocks))
-			}
-			for n, revision := range revisions[i] {
-				block := f.blocks.First + uint64(n)
-				recorded[block] = append(recorded[block], revision)
-			}
+		for n, revision := range revisions[i] {
+			block := f.blocks.First + uint64(n)
+			recorded[block] = append(recorded[block], revision)
 		}
 	}
-	err = r.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: found.Span()}, func(b model.Block) error {
+	err = e.Reader.EachBlock(ctx, archive.Query{Run: run.Number, Blocks: found.Blocks.Span()}, func(b model.Block) error {
 		for _, revision := range recorded[b.Block] {
 			if revision != currentRevision(b) {
-				mismatched.Add(ids.One(b.Block))
+				found.Mismatched.Add(ids.One(b.Block))
 			}
 		}
 		return nil
 	})
-	return found, mismatched, err
+	return found, err
 }
 
 // exportsIn lists the streams and formats in which a folder has files of a run.

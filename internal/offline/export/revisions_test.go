@@ -25,9 +25,9 @@ func TestFilesOfAnEarlierRevisionAreFoundAndReplaced(t *testing.T) {
 			wantMismatched := func(want ids.Set) {
 				t.Helper()
 				run, _ := c.Reader.Run(t.Context(), 0)
-				found, got, err := export.Mismatches(t.Context(), c.Reader, run, archive.AllBlocks, cfg.Dir)
-				if err != nil || !found.Has(1) || !slices.Equal(got, want) {
-					t.Fatalf("of the blocks %v, %v do not match; want %v (%v)", found, got, want, err)
+				found, err := export.Find(t.Context(), c.Reader, run, archive.AllBlocks, cfg.Dir)
+				if err != nil || len(found) != 1 || !found[0].Blocks.Has(1) || !slices.Equal(found[0].Mismatched, want) {
+					t.Fatalf("found %+v; want %v not to match (%v)", found, want, err)
 				}
 			}
 			if _, err := export.Run(t.Context(), cfg); err != nil {

@@ -55,6 +55,7 @@ type row struct {
 	beamNs   int64 // since the run's start
 	offsetNs int64 // the fill's beam time at that start
 	weight   float64
+	ofKept   bool           // it is from a kept result, which has even its summarised events whole
 	payloads map[int][]byte // by board; nil if there are none
 
 	lastAlgorithm string
@@ -69,12 +70,12 @@ func (r *row) placeOf(algorithm string) int {
 	return r.lastPlace
 }
 
-// foundBy has no candidates for an algorithm that the event's menu lacks.
+// foundBy gives an algorithm that the row's menu or summary lacks as failed, since nothing says that it has no candidates.
 func (r *row) foundBy(algorithm string) found {
 	if i := r.placeOf(algorithm); i >= 0 && i < len(r.found) {
 		return r.found[i]
 	}
-	return found{}
+	return found{failure: leftOut}
 }
 
 // listBytes is the size of the row's candidates and payloads.
@@ -153,7 +154,7 @@ func (e *exporter) readEvents(ctx context.Context, contents *archive.Contents, s
 	}
 	produce := func(ask func(judge.Case) error) error {
 		return e.Reader.Scan(ctx, contents, share.Sheet.IDs())(func(stored parcel.Stored) error {
-			r := &row{block: &contents.Block, sheet: &share.Sheet, menu: m, id: stored.ID, offsetNs: e.offsetNs}
+			r := &row{block: &contents.Block, sheet: &share.Sheet, menu: m, id: stored.ID, offsetNs: e.offsetNs, ofKept: e.Stream == archive.KeptEvents}
 			rows, stored = append(rows, r), r.sheet.AsBuilt(stored)
 			if r.Verdict, _ = r.sheet.Find(stored.ID); e.Stream == archive.QuarantineStream && r.CutDown() {
 				return e.fillQuarantinedSummary(r, stored)
@@ -194,13 +195,17 @@ func (r *row) copyPayloads(from *event.Event, boards parcel.Set) {
 	}
 }
 
+// standsForSummary reports whether the row's table has every event that its streams have summarised, and not only their
+// whole shares.
+func (r *row) standsForSummary() bool { return r.menu.keep != nil || r.ofKept }
+
 // lineWeight is how many of the events that fire a line this row stands for.
 func (r *row) lineWeight(line int) float64 {
 	if !r.Fired.Has(line) {
 		return 0
 	}
 	weight := r.weight * float64(r.menu.Lines[line].Sample)
-	if r.menu.keep == nil && !r.Summaries.Empty() && r.Reason != parcel.Incomplete {
+	if !r.standsForSummary() && !r.Summaries.Empty() && r.Reason != parcel.Incomplete {
 		weight *= r.menu.WholeWeight(line, r.Streams)
 	}
 	return weight

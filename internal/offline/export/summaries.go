@@ -32,9 +32,27 @@ func (e *exporter) lookForSummaries(ctx context.Context, versions []string) erro
 			return err
 		}
 		number := m.StreamNumber(e.Stream)
-		e.ofSummaries = number >= 0 && m.Streams[number].Keep != nil
+		if e.ofSummaries = number >= 0 && m.Streams[number].Keep != nil; e.ofSummaries {
+			e.dropIdleAlgorithms()
+		}
 	}
 	return nil
+}
+
+// dropIdleAlgorithms makes the menus that lack the stream as summaryMenu would have, had they been met after the first
+// that keeps summaries.
+func (e *exporter) dropIdleAlgorithms() {
+	for version, x := range e.menus {
+		if x.StreamNumber(e.Stream) < 0 {
+			bare, idle := *x.Menu, *x
+			bare.Algorithms = nil
+			idle.Menu, idle.algorithms, idle.keep = &bare, nil, &menu.Keep{}
+			e.menus[version] = &idle
+		}
+	}
+	for i, m := range e.ordered {
+		e.ordered[i] = e.menus[m.Version].Menu
+	}
 }
 
 // summaryMenu returns a menu as a table of summaries needs it, or nil if the stream has whole events under that menu.
@@ -61,11 +79,16 @@ func (e *exporter) summaryMenu(ctx context.Context, version string) (*indexedMen
 	return x, nil
 }
 
+// quarantinesSummaries reports whether the table is of quarantine, and may have summaries among its whole events.
+func (e *exporter) quarantinesSummaries() bool {
+	return e.Stream == archive.QuarantineStream && slices.ContainsFunc(e.ordered, (*menu.Menu).KeepsSummaries)
+}
+
 // addBoardColumns adds the payloads that the user has asked for, and those that the stream keeps. A table of summaries
 // also says which of them each row has, since a board that was left out must not be taken for a masked one.
 func (e *exporter) addBoardColumns(all *schema) error {
 	asked, kept, anyWhole := parcel.SetOf(e.Payloads...), parcel.Set(""), false
-	quarantinesSummaries := e.Stream == archive.QuarantineStream && slices.ContainsFunc(e.ordered, (*menu.Menu).KeepsSummaries)
+	quarantinesSummaries := e.quarantinesSummaries()
 	for _, m := range e.ordered {
 		if keep := e.menus[m.Version].keep; keep != nil {
 			kept = kept.Union(keep.Boards)
@@ -169,8 +192,8 @@ func (e *exporter) fillQuarantinedSummary(r *row, stored parcel.Stored) error {
 	return nil
 }
 
-// leftOut is the failure of a table that a summary in quarantine does not have. It is no fault, so it is not reported.
-const leftOut = "no stream that selected the event keeps this table"
+// leftOut is the failure of a table that a row's summary or menu does not have. It is no fault, so it is not reported.
+const leftOut = "this table was not kept for the event"
 
 // foundIn copies a table's values to the spare part of memory, which it replaces if that is too small.
 func foundIn(t *summary.Table, memory *[]byte) found {

@@ -63,7 +63,7 @@ func (e *exporter) layOut(ctx context.Context, run model.RunInfo) error {
 	if err := e.addBoardColumns(all); err != nil {
 		return err
 	}
-	if e.ofSummaries { // a summary has no marks, so these would say that none of its candidates fired
+	if e.ofSummaries || e.quarantinesSummaries() { // a summary has no marks, so these would say that none of its candidates fired
 		all.columns = slices.DeleteFunc(all.columns, func(c column) bool { return c.marks })
 	}
 	if e.columns, err = all.choose(e.Columns); e.forAnyMenu && errors.Is(err, errNoColumn) {

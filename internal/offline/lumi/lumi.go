@@ -19,7 +19,7 @@ import (
 type Flaw string
 
 // These are the flaws. A user cannot allow Open, Destroyed or LostInRecovery, since such a block has no counts yet, or no files. Nor
-// can a user allow LineOff, since no weight can make up for events that a line never saw.
+// can a user allow LineOff or OtherStream, since no weight can make up for events that a line never saw, or that an export lacks.
 const (
 	Open       Flaw = "open"
 	Destroyed  Flaw = "destroyed"
@@ -28,6 +28,8 @@ const (
 	Masked     Flaw = "masked"
 	Late       Flaw = "late"     // it is in a late run, which has only what some readout kept of its beam time
 	LineOff    Flaw = "line_off" // a line that was asked for was off, or not in the menu, for some of it
+	// OtherStream means that a line that was asked for did not feed the stream that was, for some of the block.
+	OtherStream Flaw = "other_stream"
 	// LostInRecovery means that the outcome of some events is not known, so the block's live time is not either.
 	LostInRecovery Flaw = "lost_in_recovery"
 	// LineFailed means that a line that was asked for could not judge some events, since an algorithm failed on them.
