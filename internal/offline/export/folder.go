@@ -15,6 +15,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/destination"
+	"valmont.example/kestrel/internal/offline/export/raw"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -28,7 +29,7 @@ type claim struct{ name, text, otherwise string }
 
 func (e *exporter) claims(run model.Run) []claim {
 	prefix := fmt.Sprintf(".run%06d", run.Number)
-	claims := []claim{{prefix + ".start", run.Start.UTC().Format(time.RFC3339Nano) + "\n", "of another cluster"}}
+	claims := []claim{{raw.StartNote(run.Number), run.Start.UTC().Format(time.RFC3339Nano) + "\n", "of another cluster"}}
 	if e.Format == Raw {
 		return claims
 	}

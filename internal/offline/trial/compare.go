@@ -92,7 +92,7 @@ func (c *comparing) read(ctx context.Context, reader *archive.Reader, run ids.Ru
 			judging.Go(func() error { return c.judge(ctx, cases) })
 		}
 	}
-	s := &sample{left: uint64(limit), take: func(next judge.Case, _ parcel.Verdict, _ string) error {
+	s := &sample{left: uint64(limit), take: func(next judge.Case, _ parcel.Verdict, _ streams) error {
 		next.Data, next.Setting = slices.Clone(next.Data), parcel.Setting{Masked: next.Setting.Masked} // with no prescales
 		send(judgedAtOnce, next)
 		return nil

@@ -210,7 +210,7 @@ func (t *menuTrial) add(ctx context.Context, payloads *runPayloads, s *sample, r
 	before := t.shift.Events
 	judging, ctx := errgroup.WithContext(ctx)
 	judging.SetLimit(2 * runtime.GOMAXPROCS(0))
-	s.take = func(c judge.Case, _ parcel.Verdict, _ string) error {
+	s.take = func(c judge.Case, _ parcel.Verdict, _ streams) error {
 		c.Data = slices.Clone(c.Data)
 		judging.Go(func() error { return t.judge(ctx, c, payloads) })
 		return nil

@@ -84,7 +84,7 @@ func TestAChangeOfFallbackIsTriedOnBlocksThatStillWait(t *testing.T) {
 
 func TestASampleSaysWhichBlockEachEventIsOf(t *testing.T) {
 	run := archivetest.Example(t)
-	s := &sample{left: moveEvents, take: func(c judge.Case, _ parcel.Verdict, _ string) error {
+	s := &sample{left: moveEvents, take: func(c judge.Case, _ parcel.Verdict, _ streams) error {
 		if !run.Blocks[c.Block].Sheet.IDs().Has(c.ID) {
 			t.Errorf("event %d is not of block %d", c.ID, c.Block)
 		}

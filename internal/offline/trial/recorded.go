@@ -1,13 +1,10 @@
 package trial
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -16,7 +13,6 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/offline/export/raw"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -28,40 +24,40 @@ var errEnough = errors.New("the sample is large enough")
 // sample reads saved or parked events of a run or of raw files.
 type sample struct {
 	left uint64 // events that it may yet take
-	// take is called with each event, its verdict and the stream that it was read from, from several goroutines. The
+	// take is called with each event, its verdict and the streams that its block is read from, from several goroutines. The
 	// case's Menu is the outline of the recorded menu, and its Data is valid only during the call.
-	take func(c judge.Case, v parcel.Verdict, stream string) error
+	take func(c judge.Case, v parcel.Verdict, from streams) error
 	// suits, unless nil, says whether events that were recorded under a menu may be taken.
 	suits func(was *menu.Menu) bool
 	// debug takes events in debug too. A move leaves them out, since not all of their lines judged them.
 	debug bool
 	// inTurn reads one block after another. Workers would be set up again and again for a mix of events with different payloads.
 	inTurn bool
-	// inFiles has the events of the raw files so far. An event is in the file of every stream that has saved it.
-	inFiles map[exportedFill]ids.Set
-	biased  bool // some event was not saved to its stream by a blind line
+	biased bool // some event was not saved to the sample's streams by a blind line
 }
 
-// exportedFill is a fill in one folder of raw files. A file does not name its site, and another site's fill may have the same number.
-type exportedFill struct {
-	folder string
-	number ids.Fill
+// streams names those that a block's events are read from. The empty name stands for every stream.
+type streams []string
+
+func (s streams) has(name string) bool { return slices.Contains(s, name) || slices.Contains(s, "") }
+
+func (s *sample) takes(v *parcel.Verdict) bool {
+	return v.Reason == parcel.Saved || v.Reason == parcel.Parked || v.Reason == parcel.Debug && s.debug
 }
 
-// choose picks the first saved or parked events among those offered, up to the limit. They are all of one stream, or
-// of any if that is empty.
-func (s *sample) choose(was *menu.Menu, stream string, sheet *parcel.Sheet, offered ids.Set) (chosen ids.Set) {
+// choose picks the first saved or parked events among those offered, up to the limit.
+func (s *sample) choose(was *menu.Menu, from streams, sheet *parcel.Sheet, offered ids.Set) (chosen ids.Set) {
 	if len(offered) == 0 || s.suits != nil && !s.suits(was) {
 		return nil
 	}
 	var blind parcel.Set
 	for i, l := range was.Lines {
-		if l.Blind && was.WholeOneIn(feeding(was, stream, parcel.SetOf(i))) > 0 {
+		if l.Blind && was.WholeOneIn(feeding(was, from, parcel.SetOf(i))) > 0 {
 			blind = blind.Union(parcel.SetOf(i))
 		}
 	}
 	for _, v := range sheet.Verdicts {
-		if v.Reason != parcel.Saved && v.Reason != parcel.Parked && (v.Reason != parcel.Debug || !s.debug) {
+		if !s.takes(&v) {
 			continue
 		}
 		for _, part := range offered.Within(v.Range) {
@@ -74,25 +70,25 @@ func (s *sample) choose(was *menu.Menu, stream string, sheet *parcel.Sheet, offe
 	return chosen
 }
 
-// feeding returns those of some lines' streams that a sample is read from. The empty name stands for every stream.
-func feeding(was *menu.Menu, stream string, lines parcel.Set) []int {
-	return slices.DeleteFunc(slices.Collect(was.StreamsOf(lines).All()), func(s int) bool { return stream != "" && was.Streams[s].Name != stream })
+// feeding returns those of some lines' streams that a sample is read from.
+func feeding(was *menu.Menu, from streams, lines parcel.Set) []int {
+	return slices.DeleteFunc(slices.Collect(was.StreamsOf(lines).All()), func(s int) bool { return !from.has(was.Streams[s].Name) })
 }
 
 // weightOf is how many events a recorded one stands for. The others were dropped by prescales, or have only summaries.
-func weightOf(was *menu.Menu, v parcel.Verdict, level int, stream string) float64 {
+func weightOf(was *menu.Menu, v parcel.Verdict, level int, from streams) float64 {
 	if v.Fired.Empty() { // it is only in debug, which has no prescale
 		return 1
 	}
 	weight := was.Weight(v.Passed, level)
-	if v.Summaries.Empty() || v.Reason == parcel.Debug && stream == "" { // debug has all its events whole
+	if v.Summaries.Empty() || v.Reason == parcel.Debug && from.has(archive.DebugStream) { // debug has all its events whole
 		return weight
 	}
-	return weight * max(was.WholeOneIn(feeding(was, stream, v.Fired)), 1)
+	return weight * max(was.WholeOneIn(feeding(was, from, v.Fired)), 1)
 }
 
 // read takes the chosen events of one sheet. of has their recorded menu, their block and the number of boards.
-func (s *sample) read(ctx context.Context, of judge.Case, stream string, sheet *parcel.Sheet, chosen ids.Set, events parcel.Events) error {
+func (s *sample) read(ctx context.Context, of judge.Case, from streams, sheet *parcel.Sheet, chosen ids.Set, events parcel.Events) error {
 	return events(func(stored parcel.Stored) error {
 		if !chosen.Has(stored.ID) {
 			return ctx.Err()
@@ -104,7 +100,7 @@ func (s *sample) read(ctx context.Context, of judge.Case, stream string, sheet *
 		v, _ := sheet.Find(stored.ID)
 		c := of
 		c.Stored, c.Fill, c.Setting = stored, sheet.Fill, sheet.Setting
-		return cmp.Or(s.take(c, v, stream), ctx.Err())
+		return cmp.Or(s.take(c, v, from), ctx.Err())
 	})
 }
 
@@ -135,10 +131,10 @@ func (s *sample) readBlocks(ctx context.Context, reader *archive.Reader, run ids
 	}
 	err = each(ctx, func(c *archive.Contents) error {
 		for _, share := range c.Shares {
-			chosen := s.choose(share.Menu, stream, &share.Sheet, share.Sheet.IDs())
+			chosen := s.choose(share.Menu, streams{stream}, &share.Sheet, share.Sheet.IDs())
 			reading.Go(func() error {
 				of := judge.Case{Menu: share.Menu, Block: c.Block.Block, Boards: detector.Boards}
-				return s.read(ctx, of, stream, &share.Sheet, chosen, following(ctx, reader, c, choice, chosen))
+				return s.read(ctx, of, streams{stream}, &share.Sheet, chosen, following(ctx, reader, c, choice, chosen))
 			})
 		}
 		if s.left == 0 {
@@ -175,47 +171,4 @@ func following(ctx context.Context, reader *archive.Reader, c *archive.Contents,
 		}
 		return err
 	}
-}
-
-func (s *sample) readFiles(ctx context.Context, paths []string) error {
-	var menus menu.Cache
-	s.inFiles = map[exportedFill]ids.Set{}
-	reading, ctx := errgroup.WithContext(ctx)
-	reading.SetLimit(archive.BlocksAtOnce())
-	for _, path := range paths {
-		if s.left == 0 {
-			break
-		}
-		if err := cmp.Or(ctx.Err(), s.readFile(ctx, reading, &menus, path)); err != nil {
-			return cmp.Or(reading.Wait(), fmt.Errorf("%s: %w", path, err))
-		}
-	}
-	return reading.Wait()
-}
-
-func (s *sample) readFile(ctx context.Context, reading *errgroup.Group, menus *menu.Cache, path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	var was *menu.Menu
-	reader, err := raw.NewReader(bufio.NewReader(file))
-	if err == nil {
-		was, err = menus.Outline(reader.Sheet.Menu, reader.Menu)
-	}
-	if err != nil {
-		return errors.Join(err, file.Close())
-	}
-	fill := exportedFill{filepath.Dir(path), reader.Sheet.Fill}
-	earlier := s.inFiles[fill]
-	chosen := s.choose(was, reader.Header.Stream, &reader.Sheet, reader.Sheet.Held().Minus(earlier))
-	earlier.AddSet(chosen)
-	s.inFiles[fill] = earlier
-	reading.Go(func() error {
-		if err := errors.Join(s.read(ctx, judge.Case{Menu: was, Boards: reader.Header.Boards}, reader.Header.Stream, &reader.Sheet, chosen, reader.Events), file.Close()); err != nil {
-			return fmt.Errorf("%s: %w", path, err)
-		}
-		return nil
-	})
-	return nil
 }

@@ -121,11 +121,11 @@ func recorded(ctx context.Context, releases release.Source, menus Menus, limit i
 	if err != nil {
 		return Report{}, err
 	}
-	s := &sample{left: uint64(limit), debug: true, take: func(c judge.Case, v parcel.Verdict, stream string) error {
+	s := &sample{left: uint64(limit), debug: true, take: func(c judge.Case, v parcel.Verdict, from streams) error {
 		if v.Reason == parcel.Parked {
 			v.Fired = v.Passed
 		}
-		weight := weightOf(c.Menu, v, c.Setting.Level, stream)
+		weight := weightOf(c.Menu, v, c.Setting.Level, from)
 		data := <-t.idle
 		*data = append((*data)[:0], c.Data...)
 		c.Data = *data

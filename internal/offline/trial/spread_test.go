@@ -59,7 +59,7 @@ func TestBlocksWhosePayloadsMayDifferAreNotMixed(t *testing.T) {
 	}
 	var mu sync.Mutex
 	var blocks []uint64
-	s := &sample{left: moveEvents, inTurn: true, take: func(c judge.Case, _ parcel.Verdict, _ string) error {
+	s := &sample{left: moveEvents, inTurn: true, take: func(c judge.Case, _ parcel.Verdict, _ streams) error {
 		time.Sleep(100 * time.Microsecond) // which lets any other reader in
 		mu.Lock()
 		defer mu.Unlock()

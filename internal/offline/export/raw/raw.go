@@ -16,6 +16,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"valmont.example/kestrel/event"
@@ -60,6 +62,19 @@ type InRun struct {
 	Run      ids.Run `json:"run"`
 	Block    uint64  `json:"block"`
 	OffsetNs int64   `json:"offset_ns"` // the fill's beam time at the run's start
+}
+
+// StartNote names the hidden file in which an export notes when a run of its folder started.
+func StartNote(run ids.Run) string { return fmt.Sprintf(".run%06d.start", run) }
+
+// StartNotedIn returns what a folder's note says of the header's run, or nothing. Two sites' runs have different notes.
+func (h *Header) StartNotedIn(dir string) string {
+	run := h.Run
+	if h.InRun != nil {
+		run = h.InRun.Run
+	}
+	noted, _ := os.ReadFile(filepath.Join(dir, StartNote(run))) // the files may have been copied without it
+	return string(noted)
 }
 
 // Front is all of a file that comes before its events.
