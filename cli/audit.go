@@ -57,7 +57,11 @@ checksums and their other copy, and the saved ones are judged again.`,
 					}
 				}
 				c.ReadoutLost = c.ReadoutLost || readoutWasHit(c.Scenario)
+				c.Scenario = unlessSignalsDiffer(cmd, run, c.Scenario)
 				result, err := audit.Run(cmd.Context(), c)
+				if sc := c.Scenario; result.Found > 0 && sc != nil && len(sc.Signal) > len(sc.SignalSums) {
+					notice(cmd, "Run %d has no checksums of its signal files. If one has changed since, sound events differ from it; --no-seed checks all else.", run.Number)
+				}
 				if err != nil && result.Unread == 0 {
 					return err
 				}
@@ -95,7 +99,21 @@ func scenarioOf(s *site.Site, run model.RunInfo, path string) (_ *scenario.Scena
 		sc, err = scenario.Load(kept)
 	}
 	sc.Rate, sc.Beam = run.Rate, run.Beam
+	if sums := scenario.SignalSumsIn(run.Scenario); len(sums) > 0 {
+		sc.SignalSums = sums
+	}
 	return &sc, err
+}
+
+// unlessSignalsDiffer returns the scenario, or nil if its signal files are not those that the run played.
+func unlessSignalsDiffer(cmd *cobra.Command, run model.RunInfo, sc *scenario.Scenario) *scenario.Scenario {
+	if sc == nil {
+		return nil
+	} else if err := sc.CheckSignals(); err != nil {
+		notice(cmd, "The events of run %d are not made again, because %v. --scenario can say where the run's files are now.", run.Number, err)
+		return nil
+	}
+	return sc
 }
 
 // readoutWasHit reports whether a run's scenario, which may be nil, has a fault on a readout.

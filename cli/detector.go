@@ -63,7 +63,15 @@ func newDetectorCommand(o *options) *cobra.Command {
 				}
 				c.Dial = feeder.OverTCP(creds.BoardKey, addresses...)
 			}
-			if c.Source, err = beam.NewSource(s.Scenario, n.FirstBoard, n.Boards); err != nil {
+			sc, err := s.Scenario.Pinned()
+			if err != nil {
+				return err
+			}
+			c.Reload = func(signalSums []string) (*beam.Source, error) {
+				sc.SignalSums = signalSums
+				return beam.NewSource(sc, n.FirstBoard, n.Boards)
+			}
+			if c.Source, err = c.Reload(sc.SignalSums); err != nil {
 				return err
 			}
 			if owned {

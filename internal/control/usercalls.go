@@ -83,6 +83,7 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 	checked, _ := l.menu(c, userapi.MenuRef{}) // a menu that replaces this one meanwhile has been checked by its own switch
 	var version string
 	var unrunnable error
+	recordScenario := pinScenario(request)
 	if !request.Next { // which keeps its fill's menu, and so must not wait for a node that is setting that up
 		u := inForce(request.Number)
 		u.blockEvents = l.blockEvents(request.Rate, request.Beam, request.Block, request.External)
@@ -92,6 +93,7 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Run, error) {
 		request, notReady := request, unrunnable
+		notReady = cmp.Or(notReady, recordScenario(lg, &request))
 		inForce, _ := lg.Menu("") // StartRun reports that there is none
 		switch {
 		case request.Next:

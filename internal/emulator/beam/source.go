@@ -19,6 +19,7 @@ import (
 // safe for concurrent use.
 type Source struct {
 	firstBoard, boards int
+	signalSums         []string
 	pickAll            func(first uint64, collisions []int32)
 	blanks             *blanks
 	spoiler            spoiler
@@ -68,7 +69,7 @@ func NewSource(sc scenario.Scenario, firstBoard, boards int) (*Source, error) {
 	if err != nil {
 		return nil, fmt.Errorf("scenario %q: %w", sc.Name, err)
 	}
-	s := &Source{firstBoard: firstBoard, boards: boards, pickAll: library.pickAll, blanks: blanks, spoiler: newSpoiler(sc)}
+	s := &Source{firstBoard: firstBoard, boards: boards, signalSums: sc.SignalSums, pickAll: library.pickAll, blanks: blanks, spoiler: newSpoiler(sc)}
 	debug.FreeOSMemory() // the library's payloads, which are as large as their copy in blanks
 	sample := make([]int32, 1<<16)
 	s.pickAll(0, sample)
@@ -94,6 +95,9 @@ func simulated(sc scenario.Scenario) scenario.Scenario {
 	}
 	return sc
 }
+
+// SignalSums is the checksums of the signal files that the source plays, if its scenario had them.
+func (s *Source) SignalSums() []string { return s.signalSums }
 
 // MeanBytes is the mean length of a record.
 func (s *Source) MeanBytes() float64 { return s.meanBytes }

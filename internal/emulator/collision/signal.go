@@ -1,6 +1,7 @@
 package collision
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -23,7 +24,13 @@ type signals struct {
 
 const ignoreWeightsAdvice = "or set `ignore_weights: true` to show all equally often, with spectra that are not the generator's"
 
-func readSignals(sc scenario.Scenario) (s signals, err error) {
+// readSignals checks the files' sums last, so that it notices a file that is replaced while it reads.
+func readSignals(sc scenario.Scenario) (signals, error) {
+	s, err := readUnchecked(sc)
+	return s, cmp.Or(sc.CheckSignals(), err)
+}
+
+func readUnchecked(sc scenario.Scenario) (s signals, err error) {
 	for _, path := range sc.Signal {
 		first := len(s.visible)
 		err := particles.ReadFile(path, func(c particles.Collision) error {

@@ -2,6 +2,7 @@ package collision
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -74,5 +75,19 @@ func TestNegativeWeightsAreRefused(t *testing.T) {
 	_, err := NewLibrary(withSignals(t, []float64{1, -1, 1}), 0, 1)
 	if err == nil || !strings.Contains(err.Error(), "signal.csv: 1 of 3 collisions have a negative weight") || !strings.Contains(err.Error(), "ignore_weights") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestARunsScenarioRefusesAReplacedSignalFile(t *testing.T) {
+	played, err := withSignals(t, []float64{1}).Pinned()
+	if err != nil {
+		t.Fatal(err)
+	}
+	mustBuild(t, played, 0, 1)
+	if err := os.Rename(withSignals(t, []float64{1, 1}).Signal[0], played.Signal[0]); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := NewLibrary(played, 0, 1); !errors.Is(err, scenario.ErrOtherSignal) {
+		t.Errorf("another file gives %v", err)
 	}
 }

@@ -17,6 +17,8 @@ import (
 type Config struct {
 	feeder.Config
 	Source *beam.Source
+	// Reload makes a source from the signal files with those checksums, for a run that plays others than Source does.
+	Reload func(signalSums []string) (*beam.Source, error)
 	// Buffer is how far a generator that was held up catches up.
 	Buffer time.Duration
 	// Turn, from 0 to 1, is this generator's place among hundreds that share a machine, and otherwise 0. If they all wrote at

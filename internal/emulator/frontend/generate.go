@@ -3,6 +3,8 @@ package frontend
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
+	"valmont.example/kestrel/internal/site/scenario"
 )
 
 const (
@@ -53,7 +56,7 @@ type generator struct {
 // run is a run with its beam.
 type run struct {
 	*feeder.Run
-	missedNs int64 // the beam time at which this process began
+	missedNs int64 // the beam time before which it sends no event, as when this process began later
 	schedule beam.Schedule
 	source   *beam.Source
 	every    time.Duration // between rounds
@@ -104,6 +107,10 @@ func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
 	}
 	r := &run{Run: fed, schedule: beam.NewSchedule(settings.Rate, settings.Beam), every: roundEvery(fed.MarkEvery, settings.Rate)}
 	r.missedNs = fed.Now() - int64(time.Since(g.began))
+	if err := g.loadSignals(scenario.SignalSumsIn(settings.Scenario)); err != nil {
+		slog.Error("these boards send no event in this run, since they would show other collisions than the rest", "run", fed.Number, "error", err)
+		r.missedNs = math.MaxInt64
+	}
 	r.source = g.Source.WithFaults(settings.Faults, r.schedule)
 	err := r.Mark(0, 0)
 	for markNs := int64(0); ctx.Err() == nil && err == nil; {
@@ -123,6 +130,18 @@ func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
 			pause = time.Duration(min(r.nextRoundNs(markNs), lengthNs)-r.Now()) + time.Duration(g.Turn*float64(min(r.every/2, mostWaitForTurn)))
 		}
 		err = g.sleep(pause)
+	}
+	return err
+}
+
+// loadSignals makes the source play the signal files that a run records, if it records any.
+func (g *generator) loadSignals(sums []string) error {
+	if len(sums) == 0 || slices.Equal(sums, g.Source.SignalSums()) {
+		return nil
+	}
+	source, err := g.Reload(sums)
+	if err == nil {
+		g.Source = source
 	}
 	return err
 }

@@ -48,10 +48,15 @@ type welcomed struct {
 func newRig(t *testing.T, ringBytes int64) rig { return newRigInTurn(t, ringBytes, 0) }
 
 func newRigInTurn(t *testing.T, ringBytes int64, turn float64) rig {
+	return newRigWith(t, ringBytes, func(c *Config) { c.Turn = turn })
+}
+
+func newRigWith(t *testing.T, ringBytes int64, adjust func(*Config)) rig {
 	source, err := twoBoards()
 	must(t, err)
 	g := rig{&boardtest.Readout{TB: t}, source}
-	c := Config{Config: feeder.Config{Synthetic: true, Boards: 2, RingBytes: ringBytes, Lanes: 1, Dial: g.Dial}, Source: source, Buffer: 2 * time.Second, Turn: turn}
+	c := Config{Config: feeder.Config{Synthetic: true, Boards: 2, RingBytes: ringBytes, Lanes: 1, Dial: g.Dial}, Source: source, Buffer: 2 * time.Second}
+	adjust(&c)
 	ctx, cancel := context.WithCancel(t.Context())
 	var generating sync.WaitGroup
 	generating.Go(func() {

@@ -22,6 +22,7 @@ import (
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -238,14 +239,16 @@ func (a *agent) audit(ctx context.Context, q question) (*audit.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	source, err := beam.NewSource(a.Layout.Scenario, 0, a.Layout.Scenario.Detector.Boards)
+	sc := a.Layout.Scenario
+	sc.SignalSums = scenario.SignalSumsIn(a.run.Scenario)
+	source, err := beam.NewSource(sc, 0, sc.Detector.Boards)
 	if err != nil {
 		return nil, err
 	}
 	total := audit.Result{Violations: []string{}}
 	for _, run := range runs {
 		result, err := audit.Run(ctx, audit.Config{
-			Reader: reader, Scenario: &a.Layout.Scenario, Source: source, Run: run.Number,
+			Reader: reader, Scenario: &sc, Source: source, Run: run.Number,
 			Shard: q.Hosts[a.Name()], Shards: q.Shards, ReadoutLost: q.ReadoutLost,
 		})
 		if total.Add(result); err != nil {

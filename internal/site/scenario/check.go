@@ -34,6 +34,7 @@ func (s Scenario) check(l yamlfile.Lines) error {
 	yamlfile.Within(c, "buffer_bytes", s.BufferBytes, Bytes(max(1<<20, 8*s.Detector.EventBytes)), 1<<50)
 	yamlfile.Within(c, "page_segments", s.PageSegments, 0, site.MaxPageSegments)
 	yamlfile.Within(c, "spill_bytes", s.SpillBytes, 0, 1<<50)
+	c.Require(len(s.SignalSums) == 0 || len(s.SignalSums) == len(s.Signal), "signal_sha256", "needs one checksum for each file under `signal`")
 	if s.Plays() {
 		s.checkPlay(c)
 	} else {

@@ -29,6 +29,7 @@ type Scenario struct {
 	Steps         []Step          `yaml:"steps,omitempty"`
 	Expect        Expect          `yaml:"expect,flow"`
 	Signal        []string        `yaml:"signal,omitempty"`         // files of real collisions
+	SignalSums    []string        `yaml:"signal_sha256,omitempty"`  // of those files; control adds them to a run's record
 	IgnoreWeights bool            `yaml:"ignore_weights,omitempty"` // of those collisions
 	PageSegments  int             `yaml:"page_segments,omitempty"`  // in a page of the backlog; 0 for the default
 	Play          Play            `yaml:"play,omitempty"`

@@ -1,0 +1,28 @@
+package control
+
+import (
+	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/siteversion"
+)
+
+// pinScenario reads the checksums of a new fill's signal files, outside the ledger's lock. The function that it returns
+// adds them to the request, or says why the fill cannot start.
+func pinScenario(request userapi.StartRun) func(*ledger.Ledger, *userapi.StartRun) error {
+	pinned := request.Scenario
+	var err error
+	if !request.Next {
+		pinned, err = scenario.PinText(pinned)
+	}
+	return func(lg *ledger.Ledger, request *userapi.StartRun) error {
+		if lg.SiteVersion() < siteversion.Fourth {
+			return nil
+		} else if err != nil {
+			return rpc.ErrInvalid.With("control's leader must read the scenario's signal files, to record which the run plays: %v", err)
+		}
+		request.Scenario = pinned
+		return nil
+	}
+}
