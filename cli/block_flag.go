@@ -110,6 +110,10 @@ func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged u
 	if err != nil {
 		return false, failed(anyFolder, err)
 	}
+	upgrade, err := c.Control.Upgrade(ctx)
+	if err != nil {
+		return false, failed(anyFolder, err)
+	}
 	switch {
 	case run.Ended || flagged.Blocks.End <= run.Blocks:
 	case good:
@@ -127,7 +131,7 @@ func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged u
 		err = failed(anyFolder, err)
 	}
 	for _, url := range folders {
-		switch changed, failure := transfer.UpdateFlags(ctx, r, run.Number, url); {
+		switch changed, failure := transfer.UpdateFlags(ctx, r, run.Number, url, upgrade.SiteVersion); {
 		case errors.Is(failure, destination.ErrBusy) && !run.Drained:
 			notice(cmd, "A transfer is writing to %s, and takes the flags there if it goes on.", url)
 		case failure != nil:
@@ -137,8 +141,8 @@ func spreadFlags(cmd *cobra.Command, c *connection, r *archive.Reader, flagged u
 			notice(cmd, "The manifest in %s now has the flags.", url)
 		}
 	}
-	if !run.Flags.Amended.IsZero() {
-		notice(cmd, "The site knows of no other copy. Repeat the `kestrel transfer` of any for which `lumi --from` does not give the flags as of %s.", flagsDate(run.Flags))
+	if run.Flags.Changes > 0 {
+		notice(cmd, "The site knows of no other copy. Repeat the `kestrel transfer` of any for which `lumi --from` does not give %s.", flagsEdition(run.Flags))
 	}
 	return written, err
 }

@@ -39,7 +39,22 @@ func TestReadersOfFlagsSayHowNewACopysFlagsAre(t *testing.T) {
 		run.Flags.Changes++
 		return blocks
 	})
-	want("has no flag that an operator has set, and cannot tell")
+	want("has no flag, and cannot tell")
 	copyRun()
-	want("as of 2030-01-02T03:04:05Z, and cannot tell")
+	want("as of 2030-01-02T03:04:05Z, up to change 1, and cannot tell")
+}
+
+func TestTwoEditionsOfTheFlagsNeverReadAlike(t *testing.T) {
+	first := time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC)
+	seen := map[string]bool{}
+	for _, flags := range []model.BoardFlags{
+		{}, {Checking: true}, {Changes: 1}, {Changes: 1, Amended: first}, {Changes: 2, Amended: first},
+		{Changes: 2, Amended: first, Checking: true}, {Changes: 2, Amended: first.Add(time.Millisecond)},
+	} {
+		if text := flagsEdition(flags); seen[text] {
+			t.Errorf("%+v reads as another edition does: %s", flags, text)
+		} else {
+			seen[text] = true
+		}
+	}
 }

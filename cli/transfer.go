@@ -12,6 +12,7 @@ import (
 	"valmont.example/kestrel/internal/offline/transfer"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 func init() { commands = append(commands, newTransferCommand) }
@@ -47,6 +48,11 @@ A site whose file has the key "transfer" does all this by itself, for every run.
 				if err != nil {
 					return err
 				}
+				upgrade, err := conn.Control.Upgrade(cmd.Context())
+				if err != nil {
+					return err
+				}
+				c.SiteVersion = func() siteversion.Version { return upgrade.SiteVersion }
 				noticeLostInRecovery(cmd, run, archive.AllBlocks)
 				c.Reader, c.Control = r, conn.Control
 				return runTransfer(cmd, o, c)

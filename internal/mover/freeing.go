@@ -81,12 +81,17 @@ func (f *reclaimer) endBatch() {
 // Free passes a Freer's request on to control. Time spent waiting for the stores is not this mover's fault.
 func (f *reclaimer) Free(ctx context.Context, request userapi.Free) (int, error) {
 	defer f.progressed()
+	for f.mover.losses.pauseFreeing() { // a job may have missed a file since the batch was checked
+		if !pace.Sleep(ctx, syncPeriod/10) {
+			return 0, ctx.Err()
+		}
+	}
 	return f.mover.Control.Free(ctx, request)
 }
 
-// mayFree is false from the moment when this mover finds a loss, which is before control knows of it.
+// mayFree is false from the moment when this mover suspects a loss, which is before control knows of it.
 func (f *reclaimer) mayFree() (may bool) {
-	f.locked(func() { may = f.orders.MayFree && len(f.mover.losses.unrecorded()) == 0 })
+	f.locked(func() { may = f.orders.MayFree && !f.mover.losses.pauseFreeing() })
 	return may
 }
 
@@ -119,9 +124,9 @@ func (f *reclaimer) round() (rest time.Duration) {
 		} else if err == nil {
 			f.progressed()
 			err = f.free(run, due)
-			f.endBatch()
 		}
 		f.note(run, err)
+		f.endBatch()
 		if err == nil && len(due) == userapi.MaxFreeBlocks { // the rest of this run comes before any younger block
 			rest = 0
 			break
@@ -231,7 +236,6 @@ func (f *reclaimer) newFreer(run ids.Run) (*freeing.Freer, error) {
 	for _, to := range f.policy.To {
 		c := f.config(run, to)
 		c.FirstRun, c.Checked, c.Roll = ids.Run(f.policy.FromRun), f.progressed, &f.places[to.URL].roll
-		c.Policy = &model.TransferStatus{Destinations: []model.DestinationStatus{{URL: to.URL, Mark: f.markOf(to.URL)}}}
 		folder, err := verify.Open(f.ctx, c)
 		if err != nil {
 			return nil, err
@@ -246,6 +250,10 @@ func (f *reclaimer) newFreer(run ids.Run) (*freeing.Freer, error) {
 // note records how the freeing of a run went. A new loss has an alarm of its own, and so counts as no failure.
 func (f *reclaimer) note(run ids.Run, err error) {
 	since := cmp.Or(f.failures[run].since, time.Now())
+	if len(verify.Losses(err)) > 0 {
+		defer f.mover.losses.suspect()() // a later turn of this mover's may begin meanwhile
+		err = verify.Confirmed(f.ctx, err)
+	}
 	losses := verify.Losses(err)
 	if delete(f.failures, run); err == nil || f.ctx.Err() != nil && len(losses) == 0 {
 		return

@@ -70,6 +70,8 @@ func (h *hook) take(m manifest.Manifest) {
 // accompany runs a transfer, and meanwhile announces the files that its manifests list. A hook that fails never holds
 // up the transfer. The manifest itself is announced last, and only if all else has succeeded.
 func (h *hook) accompany(ctx context.Context, copyRun func() error) error {
+	ctx, giveUp := context.WithCancel(ctx)
+	defer giveUp()
 	following, stopFollowing := context.WithCancel(ctx)
 	stopped := make(chan struct{})
 	go func() {
@@ -90,6 +92,9 @@ func (h *hook) accompany(ctx context.Context, copyRun func() error) error {
 		}
 	}()
 	err := copyRun()
+	if err != nil { // a hook that hangs must not keep the next attempt waiting for every file
+		defer time.AfterFunc(hookTimeout, giveUp).Stop()
+	}
 	stopFollowing()
 	<-stopped
 	refused := h.announceBlocks(ctx)
@@ -188,6 +193,9 @@ func (h *hook) announce(ctx context.Context, files []announcement, accepted func
 // call runs the hook for one file.
 func (h *hook) call(ctx context.Context, a announcement) error {
 	j := h.job
+	if err := j.confirmLately(ctx); err != nil { // a successor may have replaced the file, and announced its own
+		return err
+	}
 	location, err := url.JoinPath(j.folderURL(), a.File)
 	if err != nil {
 		return err

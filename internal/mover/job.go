@@ -3,8 +3,12 @@ package mover
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -16,10 +20,14 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 // A job that has failed rests for a quarter of the time that it has been failing, within these limits.
 const leastRest, mostRest = time.Second, 10 * time.Minute
+
+// surelyHeld is well short of the silence after which control gives the turn to another mover.
+const surelyHeld = 4 * syncPeriod
 
 func restAfterFailing(since time.Time) time.Duration {
 	return min(max(time.Since(since)/4, leastRest), mostRest)
@@ -44,6 +52,7 @@ type job struct {
 	stop         context.CancelFunc // nil unless an attempt is under way
 	hook         *hook              // of that attempt; nil if the site has no hook
 	resumed      bool               // that attempt has written a manifest
+	copied       bool               // that attempt has only the hook's calls left
 	lossRecorded bool               // control has recorded a loss that that attempt found
 	failingSince time.Time          // when the first attempt ended that no progress has followed
 	notBefore    time.Time
@@ -68,11 +77,29 @@ func (j *job) hasWork() bool {
 	if j.run.Drained {
 		return !j.has.Done(j.run)
 	}
+	return j.lacksCopies()
+}
+
+// lacksCopies reports whether there is more to do than to call the hook.
+func (j *job) lacksCopies() bool { return j.lacksBlocks() || j.has.LacksFlags(j.run) }
+
+func (j *job) lacksBlocks() bool {
 	copied := j.has.Current(j.run.Revisions).Len()
 	if j.stop != nil {
 		copied += j.unlisted.Len()
 	}
 	return copied < j.run.Complete+j.run.Damaged
+}
+
+// owesProgress is false if a job's work is only flags that wait for the next manifest of an attempt that is under way.
+func (j *job) owesProgress() bool {
+	return j.run.Drained || j.lacksBlocks() || j.stop == nil || !j.resumed
+}
+
+// yieldsTo reports whether an attempt is to make room for another job. It does if it only waits for stage two, which may
+// take days. It also does if it only waits for the hook, and the other job has something to copy.
+func (j *job) yieldsTo(other *job) bool {
+	return len(j.unlisted) == 0 && (!j.hasWork() || j.hook != nil && j.resumed && !j.lacksCopies() && other.lacksCopies())
 }
 
 func (j *job) trouble() error {
@@ -93,7 +120,7 @@ func (j *job) progressed() {
 // start begins an attempt.
 func (j *job) start() {
 	ctx, stop := context.WithCancel(j.turn.ctx)
-	j.stop, j.unlisted, j.resumed, j.lossRecorded = stop, nil, false, false
+	j.stop, j.unlisted, j.resumed, j.copied, j.lossRecorded = stop, nil, false, false, false
 	if len(j.turn.policy.OnFile) > 0 {
 		j.hook = newHook(j)
 	}
@@ -126,23 +153,30 @@ func (j *job) attempt(ctx context.Context) error {
 	if err := j.turn.identify(ctx, j.to.URL); err != nil {
 		return err
 	}
-	c := transfer.Config{Config: j.turn.config(j.number, j.to), Follow: true, Supervisor: j, Progress: j.placed}
+	c := transfer.Config{Config: j.turn.config(j.number, j.to), Follow: true, Supervisor: j, Progress: j.placed, SiteVersion: j.turn.mover.SiteVersion}
 	if c.Tables {
 		maker, discard, err := j.newMaker(ctx, c)
 		if err != nil {
 			return err
 		}
 		defer discard()
-		c.Maker = maker
+		c.Maker, c.Recipe = maker, recipeOf(j.to)
 	}
 	copyRun := func() error {
 		_, err := transfer.Run(ctx, c)
+		j.turn.locked(func() { j.copied = err == nil })
 		return err
 	}
 	if j.hook == nil {
 		return copyRun()
 	}
 	return j.hook.accompany(ctx, copyRun)
+}
+
+// recipeOf stands for all that the policy says of the contents of a destination's tables.
+func recipeOf(to site.Destination) string {
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %v", to.Format, to.Stream, slices.Sorted(slices.Values(to.Columns)), to.Payloads))
+	return hex.EncodeToString(sum[:8])
 }
 
 // newMaker returns a maker of the job's tables, and a function that closes it and removes its folder.
@@ -185,7 +219,7 @@ func (j *job) placed(p transfer.Progress) {
 		j.has.Announced = j.has.Announced.Minus(block) // the file is new
 	}
 	if !j.has.Current(j.run.Revisions).Has(p.Block) {
-		if j.resumed || j.to.Format == "" { // a table that is found and not on record is yet to be made again
+		if j.resumed || j.to.Format == "" { // a table that is found and not on record may yet be made again
 			j.unlisted = with(j.unlisted, p.Block)
 		}
 		j.progressed()
@@ -210,6 +244,15 @@ func (j *job) ConfirmTurn(ctx context.Context) error {
 	case <-ctx.Done():
 	}
 	return ctx.Err()
+}
+
+// confirmLately is ConfirmTurn, unless control has confirmed the turn too recently to have taken this mover for dead.
+func (j *job) confirmLately(ctx context.Context) error {
+	var heldAt time.Time
+	if j.turn.locked(func() { heldAt = j.turn.heldAt }); time.Since(heldAt) < surelyHeld && !pace.SuspendedSince(heldAt) {
+		return ctx.Err()
+	}
+	return j.ConfirmTurn(ctx)
 }
 
 // Run is as in transfer.Supervisor.
@@ -244,7 +287,7 @@ func (j *job) Listed(ctx context.Context, m manifest.Manifest) {
 		}
 	}
 	// An attempt's first manifest has every complete block of the one that it found, apart from those that Lost was told of.
-	// If it lacks others, the earlier manifest has gone. The likely cause is that this machine lacks the destination's mount.
+	// If it lacks others, the earlier manifest has gone. That needs no second look, since the attempt has the lock and saw the mark.
 	var dropped ids.Set
 	j.turn.locked(func() {
 		if !j.resumed {
@@ -283,6 +326,9 @@ func (j *job) folderURL() string {
 	}
 	return folder.URL()
 }
+
+// Suspect is as in transfer.Supervisor.
+func (j *job) Suspect() (resolved func()) { return j.turn.mover.losses.suspect() }
 
 // Lost is as in transfer.Supervisor. An attempt waits only for its first loss, which is enough to stop all freeing.
 func (j *job) Lost(ctx context.Context, loss *verify.LossError) {

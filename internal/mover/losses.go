@@ -9,11 +9,30 @@ import (
 	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
-// losses is the losses that a mover has found, and that control has yet to record. They outlive the turn that found them.
-// It is safe for concurrent use.
+// losses is the losses that a mover has confirmed, and that control has yet to record. They outlive the turn that found
+// them. It is safe for concurrent use.
 type losses struct {
-	mu      sync.Mutex
-	waiting []waitingLoss
+	mu         sync.Mutex
+	waiting    []waitingLoss
+	suspicions int // failed looks that have yet to be confirmed or cleared
+}
+
+// suspect pauses freeing until resolved is called. Add the loss first, if there is one.
+func (l *losses) suspect() (resolved func()) {
+	count := func(n int) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.suspicions += n
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+// pauseFreeing reports whether there may be a loss of which control does not know.
+func (l *losses) pauseFreeing() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.suspicions > 0 || len(l.waiting) > 0
 }
 
 type waitingLoss struct {

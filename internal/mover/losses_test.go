@@ -1,13 +1,17 @@
 package mover
 
 import (
+	"context"
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
 
@@ -28,5 +32,33 @@ func TestALossOutlivesItsTurnAndIsNotMendedBeforeItIsOnRecord(t *testing.T) {
 		}
 		m.follow(t.Context(), report, nodeapi.MoverOrders{})
 		<-mayMend
+	})
+}
+
+// freeRequests counts what it is asked to free.
+type freeRequests struct {
+	Control
+	atomic.Int32
+}
+
+func (c *freeRequests) Free(context.Context, userapi.Free) (int, error) {
+	c.Add(1)
+	return 0, nil
+}
+
+func TestASuspicionPausesFreeingEvenOfABatchThatHasBeenChecked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, control := inTurn(t), new(freeRequests)
+		m.Control, m.turn.orders.MayFree = control, true
+		f := &reclaimer{turn: m.turn}
+		resolved := m.turn.newJob(nodeapi.RunWork{}, site.Destination{}).Suspect()
+		go func() { _, _ = f.Free(t.Context(), userapi.Free{}) }() // control counts it
+		if time.Sleep(time.Hour); f.mayFree() || control.Load() > 0 {
+			t.Error("freeing goes on")
+		}
+		resolved()
+		if time.Sleep(time.Second); !f.mayFree() || control.Load() != 1 {
+			t.Error("freeing does not go on once the suspicion is cleared")
+		}
 	})
 }

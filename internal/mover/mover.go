@@ -26,6 +26,7 @@ import (
 	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/pace"
@@ -59,7 +60,7 @@ func Run(ctx context.Context, env node.Env) error {
 		defer reader.Close()
 		scratch := filepath.Join(env.Dir, "tables")
 		_ = os.RemoveAll(scratch) // what an earlier process left costs only room
-		Serve(ctx, Config{Node: env.Node, Boot: env.Boot, Site: env.Site, Control: env.Control, Reader: reader, Scratch: scratch, Log: env.Log})
+		Serve(ctx, Config{Node: env.Node, Boot: env.Boot, Site: env.Site, Control: env.Control, Reader: reader, Scratch: scratch, Log: env.Log, SiteVersion: env.SiteVersion})
 		return ctx.Err()
 	})
 	return group.Wait()
@@ -92,6 +93,8 @@ type Config struct {
 	Reader  *archive.Reader
 	Scratch string // the folder in which tables are made
 	Log     *slog.Logger
+	// SiteVersion is as in transfer.Config.
+	SiteVersion func() siteversion.Version
 }
 
 // Control is the calls that a mover makes besides those of its Reader.

@@ -15,6 +15,7 @@ import (
 func TestRefusedFilesKeepTheHookFromNoOthers(t *testing.T) {
 	m := inTurn(t)
 	m.turn.policy.OnFile = []string{"sh", "-c", `case $0 in */1?) exit 0;; *) exit 1;; esac`}
+	m.turn.heldAt = time.Now().Add(time.Hour) // there is no control to confirm the turn
 	h := newHook(m.turn.newJob(nodeapi.RunWork{}, site.Destination{URL: "file:///tape"}))
 	for block := range uint64(20) {
 		h.manifest.Blocks = append(h.manifest.Blocks, manifest.Entry{Block: block, File: fmt.Sprint(block)})

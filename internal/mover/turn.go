@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
 )
@@ -30,6 +31,7 @@ type turn struct {
 	mover   *mover
 	policy  site.Transfer
 	began   time.Time
+	life    context.Context // the mover's
 	ctx     context.Context
 	end     context.CancelFunc
 	working sync.WaitGroup
@@ -49,6 +51,8 @@ type turn struct {
 	freeingTrouble error
 	// Each of these channels is closed once control has confirmed the turn. The report under way does that for confirming.
 	unconfirmed, confirming []chan struct{}
+	// reported is when the report under way was made, and heldAt when the last one was whose answer confirmed the turn.
+	reported, heldAt time.Time
 }
 
 type jobKey struct {
@@ -58,7 +62,7 @@ type jobKey struct {
 
 func (m *mover) beginTurn(ctx context.Context, orders nodeapi.MoverOrders) *turn {
 	t := &turn{
-		Turn: destination.Turn{Site: orders.Ledger, Number: orders.Turn}, mover: m, policy: m.Site.Transfer, began: time.Now(),
+		Turn: destination.Turn{Site: orders.Ledger, Number: orders.Turn}, mover: m, policy: m.Site.Transfer, began: time.Now(), life: ctx,
 		jobs: map[jobKey]*job{}, waitingSince: map[string]time.Time{}, places: map[string]*place{}, orders: orders,
 	}
 	t.orders.Runs = nil // they have no jobs yet
@@ -107,9 +111,12 @@ func (t *turn) await(limit time.Duration) {
 func (t *turn) config(run ids.Run, to site.Destination) verify.Config {
 	m := t.mover
 	c := verify.Config{
-		Reader: m.Reader, NodeDirs: []string{m.Site.Dir}, Turn: t.Turn,
+		Reader: m.Reader, NodeDirs: []string{m.Site.Dir}, Turn: t.Turn, Life: t.life, Policy: &model.TransferStatus{},
 		Run: run, To: to.URL, Tables: to.Format != "", Workers: archive.BlocksAtOnce(),
 		Notice: func(format string, args ...any) { m.Log.Info(fmt.Sprintf(format, args...), "run", run, "to", to.URL) },
+	}
+	for _, d := range t.policy.To {
+		c.Policy.Destinations = append(c.Policy.Destinations, model.DestinationStatus{URL: d.URL, Mark: t.markOf(d.URL)})
 	}
 	if t.freesInto(to.URL) {
 		c.Witness = &t.places[to.URL].witness
@@ -123,6 +130,7 @@ func (t *turn) describe(report *nodeapi.MoverReport) {
 	defer t.mu.Unlock()
 	report.Turn, report.Spent = t.Number, slices.Clone(t.spent)
 	t.confirming, t.unconfirmed = append(t.confirming, t.unconfirmed...), nil
+	t.reported = time.Now()
 	report.Troubles, report.FreeingTrouble = map[string]string{}, troubleText(t.freeingTrouble)
 	if !t.batchMoved.IsZero() && time.Since(t.batchMoved) > firstPatience {
 		report.FreeingTrouble = "freeing hangs, since a destination does not answer"
@@ -183,7 +191,7 @@ func (t *turn) follow(orders nodeapi.MoverOrders, now time.Time) {
 	for _, confirmed := range t.confirming {
 		close(confirmed)
 	}
-	t.jobs, t.confirming = jobs, nil
+	t.jobs, t.confirming, t.heldAt = jobs, nil, t.reported
 }
 
 // schedule starts the jobs of one destination, which are given oldest first. The newest run that has work goes first, so
@@ -194,19 +202,29 @@ func (t *turn) schedule(url string, jobs []*job, now time.Time) {
 		delete(t.waitingSince, url)
 		return
 	}
-	t.waitingSince[url] = cmp.Or(t.waitingSince[url], now)
+	if slices.ContainsFunc(waiting, (*job).owesProgress) {
+		t.waitingSince[url] = cmp.Or(t.waitingSince[url], now)
+	} else {
+		delete(t.waitingSince, url)
+	}
 	if len(t.mover.losses.unrecorded()) > 0 { // a new attempt would mend them
 		return
 	}
 	running := slices.DeleteFunc(slices.Clone(jobs), func(j *job) bool { return j.stop == nil })
 	newest := waiting[len(waiting)-1]
 	for _, j := range slices.Concat([]*job{newest}, waiting) {
+		if j.stop != nil && j.copied && j.lacksCopies() {
+			j.stop() // its hook may hang, and only a new attempt copies what has changed since
+		}
 		if j.stop != nil || now.Before(j.notBefore) {
 			continue
 		}
-		idle := slices.IndexFunc(running, func(j *job) bool { return !j.hasWork() && len(j.unlisted) == 0 })
-		if idle >= 0 && len(running) >= runsAtOnce {
-			running[idle].stop() // it only waits for stage two, which may take days
+		for len(running) >= runsAtOnce {
+			idle := slices.IndexFunc(running, func(other *job) bool { return other.yieldsTo(j) })
+			if idle < 0 {
+				break
+			}
+			running[idle].stop()
 			running = slices.Delete(running, idle, idle+1)
 		}
 		if j == newest || len(running) < runsAtOnce {

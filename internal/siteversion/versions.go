@@ -122,6 +122,8 @@ var Steps = []Step{
 
 			"node/disks": "A place's note says where its proof lies, and has a twin and a stub. It names its machine, and when its twin was made. The previous program ignores them, so they are not gated.",
 
+			"offline/transfer/manifest": "A manifest names the edition of its flags, and the recipe of its tables.",
+
 			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs. " +
 				"A list of runs for a program that speaks this version leaves out repeated detectors.",
 

@@ -11,10 +11,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/offline/archive"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site/sitefile"
 	"valmont.example/kestrel/test/system/rig"
 )
@@ -78,7 +78,7 @@ func TestThePageOnOnesOwnDetectorHolds(t *testing.T) {
 		return s.Finish(s.StartAs(s.Path("mine/bin/mine"), command+" --json --run 1 --from file://"+s.Path("mine/tape")), 0)
 	}
 	var events uint64
-	blocks, noticed := strings.CutPrefix(read("blocks"), flagsNotice(1, time.Time{}))
+	blocks, noticed := strings.CutPrefix(read("blocks"), flagsNotice(1, model.BoardFlags{}))
 	if !noticed {
 		t.Error("the blocks of a copy come with no notice of how new its flags are")
 	}

@@ -66,7 +66,7 @@ func flagFreedRuns(m *rig.Machines, tape, shelf string) {
 				t.Fatalf("%s gives %v, and the bad blocks are %v", command, good, bad)
 			}
 		}
-		age := flagsNotice(run, m.Runs()[run-1].Flags.Amended)
+		age := flagsNotice(run, m.Runs()[run-1].Flags)
 		if onSite, copied := m.Do(command), m.Run(command+" --from "+[]string{1: shelf, 2: tape}[run], 0); copied != age+onSite {
 			t.Fatalf("%s gives %s on the site, and %s at the destination", command, onSite, copied)
 		}
@@ -76,7 +76,7 @@ func flagFreedRuns(m *rig.Machines, tape, shelf string) {
 
 	m.Do("block flag --run 1 --block 1-4 --bad ecal,7 --why noisy")
 	said := m.Do("block flag --run 2 --block 4 --good ecal --why mistaken")
-	if folder, _, _ := strings.Cut(tape, "?"); !strings.Contains(said, folder) || !strings.Contains(said, m.Runs()[1].Flags.Amended.UTC().Format(time.RFC3339)) {
+	if folder, _, _ := strings.Cut(tape, "?"); !strings.Contains(said, folder) || !strings.Contains(said, m.Runs()[1].Flags.Amended.UTC().Format(time.RFC3339Nano)) {
 		t.Errorf("the operator is not told of the destination, or of the flags' date:\n%s", said)
 	}
 	want(1, "", 1, 2, 3, 4)
@@ -114,10 +114,10 @@ func flagFreedRuns(m *rig.Machines, tape, shelf string) {
 }
 
 // flagsNotice is the line with which `lumi --from` begins.
-func flagsNotice(run int, amended time.Time) string {
-	has := "no flag that an operator has set"
-	if !amended.IsZero() {
-		has = "the operators' flags as of " + amended.UTC().Format(time.RFC3339)
+func flagsNotice(run int, flags model.BoardFlags) string {
+	has := "no flag"
+	if flags.Changes > 0 {
+		has = fmt.Sprintf("the flags as of %s, up to change %d", flags.Amended.UTC().Format(time.RFC3339Nano), flags.Changes)
 	}
 	return fmt.Sprintf("This copy of run %d has %s, and cannot tell whether the site has later flags. To be sure, ask the site or repeat the transfer.\n", run, has)
 }

@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/offline/lumi"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/test/system/rig"
 )
 
@@ -59,7 +60,7 @@ func TestTheBlocksOfAStuckBoardAreNotGood(t *testing.T) {
 		}
 	}
 	list := s.Run("lumi --good --run 1 --dir data", 0)
-	if copied := s.Run("lumi --good --run 1 --from "+tape, 0); copied != flagsNotice(1, time.Time{})+list {
+	if copied := s.Run("lumi --good --run 1 --from "+tape, 0); copied != flagsNotice(1, rig.JSONRows[model.RunInfo](s.Scratch, "run list")[0].Flags)+list {
 		t.Errorf("the site says %s, and the copy %s", list, copied)
 	}
 

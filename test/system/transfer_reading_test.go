@@ -9,9 +9,9 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/test/system/rig"
 )
 
@@ -40,7 +40,7 @@ func expectAnswers(s rig.Scratch, want map[string]string, run int, source string
 	for question, got := range answers(s, run, source) {
 		var notice string
 		if (strings.HasPrefix(question, "lumi") || strings.HasPrefix(question, "blocks")) && strings.HasPrefix(source, "--from") {
-			notice = flagsNotice(run, time.Time{})
+			notice = flagsNotice(run, model.BoardFlags{})
 		}
 		if got != notice+want[question] || !strings.Contains(want["events"], "sha256") {
 			s.Errorf("%s %s gives\n%s\nand the site gave\n%s", question, source, got, want[question])

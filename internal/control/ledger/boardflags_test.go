@@ -34,12 +34,13 @@ func TestFlagsAreKeptByRunAndOutdateItsCopies(t *testing.T) {
 	r.NoteBoards(model.BoardFindings{
 		Fill: 1, BoardCheck: model.BoardCheck{Read: 4, Checked: 3}, Stuck: []model.StuckBlocks{{Boards: board, Blocks: ids.Range{First: 1, End: 3}, Begins: true}},
 	}, r.clock)
+	noted := r.clock.UTC()
 	r.elect()
 	r.pass(time.Second)
 	runs := r.Runs()
 	for i, want := range []model.BoardFlags{
-		{Bad: []model.BoardFlag{{Boards: board, Blocks: ids.Of(ids.One(1)), Cause: model.StuckBoard}}, Changes: 1},
-		{Bad: []model.BoardFlag{{Boards: board, Blocks: ids.Of(ids.One(0)), Cause: model.StuckBoard}}, Changes: 1, Checking: true, Checked: 1},
+		{Bad: []model.BoardFlag{{Boards: board, Blocks: ids.Of(ids.One(1)), Cause: model.StuckBoard}}, Changes: 1, Amended: noted},
+		{Bad: []model.BoardFlag{{Boards: board, Blocks: ids.Of(ids.One(0)), Cause: model.StuckBoard}}, Changes: 1, Amended: noted, Checking: true, Checked: 1},
 	} {
 		if !reflect.DeepEqual(runs[i].Flags, want) {
 			t.Errorf("run %d has the flags %+v, want %+v", i+1, runs[i].Flags, want)

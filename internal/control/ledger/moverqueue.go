@@ -30,7 +30,7 @@ func (mv *movers) needsOf(r *timeline.Run) (needs []need) {
 	info := mv.queries.info(r)
 	for _, d := range mv.transfers.Policy.To {
 		if has := mv.transfers.Of(r.Number).Copies[d.URL]; !has.Done(info) {
-			needs = append(needs, need{d.URL, has.Current(r.Revisions).Len() < info.Blocks || !info.Drained})
+			needs = append(needs, need{d.URL, has.Current(r.Revisions).Len() < info.Blocks || !info.Drained || has.LacksFlags(info)})
 		}
 	}
 	return needs

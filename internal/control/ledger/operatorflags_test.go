@@ -170,3 +170,25 @@ func TestAFlagBringsTheMoverBackAndHoldsUpNoFreeing(t *testing.T) {
 		t.Errorf("with the flags copied, the run is %+v", m.Runs()[0])
 	}
 }
+
+func TestARunThatWaitsForStageTwoCountsAsWaitingWhileItsCopyLacksAFlag(t *testing.T) {
+	m := withMovers(newRig(t, 1))
+	m.cut(3, false)
+	m.park(span(0, 2*blockIDs), 0, 1)
+	m.drain(0, 1)
+	m.pass(time.Second)
+	m.report("mover-0")
+	waitingRuns := func(copying bool) int {
+		if copying {
+			has := model.RunCopy{Complete: ids.Of(ids.One(0)), Flags: m.Runs()[0].Flags.Edition()}
+			m.reports["mover-0"].Copies = []nodeapi.CopyReport{{Run: 1, URL: tapeURL, RunCopy: has}, {Run: 1, URL: cloudURL, RunCopy: has}}
+			m.report("mover-0")
+		}
+		return m.TransferStatus(m.clock).Destinations[0].WaitingRuns
+	}
+	before := waitingRuns(true)
+	m.flag(badIn(0, 1, 1))
+	if flagged, after := waitingRuns(false), waitingRuns(true); m.Runs()[0].Drained || before != 0 || flagged != 1 || after != 0 {
+		t.Errorf("%d, %d and %d runs wait before the flag, after it, and once it is copied", before, flagged, after)
+	}
+}

@@ -124,9 +124,11 @@ func (mv *movers) addLag(status *model.TransferStatus, r *timeline.Run, reported
 		}
 		if info.Drained && !record.Done(info) {
 			if d.WaitingRuns++; closed > 0 {
-				// An old run that an operator has just flagged has waited only since then.
+				// An old run that has just been flagged has waited only since then.
 				d.BehindS = max(d.BehindS, min(mv.Now.Sub(info.LastClosed), mv.Now.Sub(info.Flags.Amended)).Seconds())
 			}
+		} else if record.LacksFlags(info) {
+			d.WaitingRuns++
 		}
 		if copied < closed {
 			oldest := slices.IndexFunc(list, func(c closing) bool { return c.count > copied })

@@ -34,7 +34,7 @@ type Summary struct {
 	FellBack []string `json:"fell_back,omitempty"`
 	// Outage means that all feeders were away for a part of the block.
 	Outage bool `json:"outage,omitempty"`
-	// BadBoards is the boards that are flagged in the block. Flags can change later, so only `kestrel blocks` fills it in.
+	// BadBoards is the boards that are flagged in the block. Flags belong to the run, so a Reader leaves it to its caller.
 	BadBoards parcel.Set `json:"bad_boards,omitempty"`
 	// Revision counts the times that the block has changed after it had closed. See model.Block.
 	Revision uint32 `json:"revision"`

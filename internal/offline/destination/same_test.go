@@ -1,6 +1,10 @@
 package destination
 
-import "testing"
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
 
 func TestABucketIsTheSameHoweverItIsReached(t *testing.T) {
 	const place = "s3://b/run-1?endpoint=https://s3.example"
@@ -12,4 +16,21 @@ func TestABucketIsTheSameHoweverItIsReached(t *testing.T) {
 			t.Errorf("for %s, want %v", other, want)
 		}
 	}
+}
+
+func TestAFolderThatHangsDelaysAnotherOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		own, server, began := "file://"+t.TempDir(), make(chan struct{}), time.Now()
+		compare := func(_, _ string) bool {
+			<-server
+			return true
+		}
+		if same(own, "file:///hung/run-1", compare) || same(own, "file:///hung/run-2", compare) || time.Since(began) != otherPatience {
+			t.Errorf("a folder that hangs passes for the caller's own, or costs %v", time.Since(began))
+		}
+		close(server)
+		if synctest.Wait(); !same(own, "file:///hung/run-1", compare) {
+			t.Error("it is not asked again once it answers")
+		}
+	})
 }

@@ -158,8 +158,9 @@ type exporter struct {
 	known    uint64 // wanted blocks that the run has so far
 	parts    parts.Names
 	result   Result
-	waiting  bool     // for the end of an outage
-	releases sync.Map // for raw files: a *releaseFile for each release
+	waiting  bool                             // for the end of an outage
+	flags    atomic.Pointer[model.BoardFlags] // the run's, at the last look
+	releases sync.Map                         // for raw files: a *releaseFile for each release
 
 	// These are for tables.
 	forAnyMenu   bool // the columns were chosen for every run, so this one may lack some
@@ -195,6 +196,7 @@ func (e *exporter) prepare(ctx context.Context) error {
 		return err
 	}
 	e.Run, e.boards, e.parts, e.offsetNs = run.Number, detector.Boards, detector.Parts, run.OffsetNs
+	e.flags.Store(&run.Flags)
 	if len(e.Payloads) > 0 && slices.Max(e.Payloads) >= e.boards {
 		return fmt.Errorf("run %d has no board %d: it has %d boards, numbered from 0", e.Run, slices.Max(e.Payloads), e.boards)
 	}
@@ -222,6 +224,9 @@ func (e *exporter) prepare(ctx context.Context) error {
 	return e.resume(ctx, run)
 }
 
+// badBoards returns the boards that a block's record is to name as bad.
+func (e *exporter) badBoards(b model.Block) parcel.Set { return e.flags.Load().BadIn(b.Block) }
+
 // outcome is the result of exporting one block: its file, or its rows if they are still to be joined into a file.
 type outcome struct {
 	File
@@ -241,6 +246,7 @@ func (e *exporter) pass(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	e.flags.Store(&run.Flags)
 	e.result.SummariesLeftOut = slices.DeleteFunc(slices.Sorted(maps.Keys(run.Totals.StreamSummaries)), func(stream string) bool {
 		return e.Stream != "" && (e.Stream != stream || e.Format != Raw)
 	})

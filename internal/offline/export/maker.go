@@ -30,6 +30,9 @@ func NewMaker(ctx context.Context, c Config) (*Maker, error) {
 // Close stops the workers that run the algorithms.
 func (m *Maker) Close() { m.e.close() }
 
+// SetFlags gives the run's present flags to the records of the tables that are written from now on.
+func (m *Maker) SetFlags(flags model.BoardFlags) { m.e.flags.Store(&flags) }
+
 // Write writes the table of a closed block.
 func (m *Maker) Write(ctx context.Context, b model.Block) (File, error) {
 	if err := m.addColumnsOf(ctx, b); err != nil {

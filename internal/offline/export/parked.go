@@ -92,6 +92,7 @@ func (e *exporter) parkedRows(ctx context.Context, b model.Block, limit uint64) 
 	contents.Shares = shares
 	if read.blockRows, read.rows, err = e.readRows(ctx, contents); err == nil {
 		read.Summary, err = e.Reader.Summary(ctx, contents.Block, false)
+		read.BadBoards = e.badBoards(contents.Block)
 	}
 	return read, err
 }

@@ -45,6 +45,7 @@ func (e *exporter) writeShare(ctx context.Context, c *archive.Contents, share *a
 		Sheet:  share.Sheet,
 	}
 	front.Header.Run, front.Header.Block = c.Block.Fill.FirstRun(), c.Block.FillBlock // as in its sheet and fragments
+	front.Header.BadBoards = e.badBoards(c.Block)
 	if share == &c.Shares[0] {
 		front.Header.Destroyed = c.Block.Lacking().Len()
 	}

@@ -26,6 +26,7 @@ func (e *exporter) streamRows(ctx context.Context, b model.Block, write func(*pi
 	if block.Summary, err = e.Reader.Summary(ctx, b, false); err != nil {
 		return nil, err
 	}
+	block.BadBoards = e.badBoards(b)
 	queue := make(chan chan *blockRows, runtime.GOMAXPROCS(0)/int(e.reading.Add(1)))
 	defer e.reading.Add(-1)
 	group, ctx := errgroup.WithContext(ctx)

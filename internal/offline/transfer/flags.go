@@ -14,6 +14,7 @@ import (
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // UntendedFolders returns the URLs of the folders that have a run's freed blocks, and that no mover keeps up to date.
@@ -35,7 +36,7 @@ func UntendedFolders(ctx context.Context, r *archive.Reader, run model.RunInfo, 
 
 // UpdateFlags gives the manifest in a run's folder the ledger's flags, and reports whether it lacked them. Unlike Run, it
 // reads no other file, and mends nothing.
-func UpdateFlags(ctx context.Context, r *archive.Reader, number ids.Run, url string) (changed bool, err error) {
+func UpdateFlags(ctx context.Context, r *archive.Reader, number ids.Run, url string, version siteversion.Version) (changed bool, err error) {
 	folder := &verify.Folder{}
 	if folder.At, err = destination.Open(url); err != nil {
 		return false, err
@@ -48,7 +49,11 @@ func UpdateFlags(ctx context.Context, r *archive.Reader, number ids.Run, url str
 		if m, err = folder.ReadManifest(ctx); err != nil {
 			return m, false, err
 		}
+		// A recovery can take the count of changes back, and the date tells the editions apart that then have one number.
 		outdated, m.Run.Flags = m.Run.Flags.Edition() != run.Flags.Edition() || !m.Run.Flags.Amended.Equal(run.Flags.Amended), run.Flags
+		if version >= siteversion.Fourth {
+			m.Guard()
+		}
 		return m, outdated, folder.CheckOwn(m, run)
 	}
 	if _, outdated, err := read(); err != nil || !outdated { // a lock would make the folder, if its mount is missing

@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/offline/transfer"
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // freeAndFlag frees the run, flags a board in it, and returns the run and the URL of its folder.
@@ -34,9 +35,9 @@ func TestUpdatingFlagsChangesNothingElseInAManifest(t *testing.T) {
 	r := newRig(t)
 	run, url := r.freeAndFlag()
 	want := r.manifest()
-	want.Run.Flags = run.Flags
+	want.Run.Flags, want.FlagsEdition = run.Flags, new(run.Flags.Edition())
 	for _, wantChange := range []bool{true, false} {
-		if changed, err := transfer.UpdateFlags(r.Context(), r.Reader, 1, url); err != nil || changed != wantChange {
+		if changed, err := transfer.UpdateFlags(r.Context(), r.Reader, 1, url, siteversion.Fourth); err != nil || changed != wantChange {
 			t.Fatalf("changed: %v, %v", changed, err)
 		}
 	}
@@ -73,7 +74,7 @@ func TestFlagsAreWrittenOnlyToASoundManifestOfThatRun(t *testing.T) {
 	sound := r.read(path)
 	refused := func(name string, text []byte) error {
 		r.must(os.WriteFile(path, text, 0o600))
-		_, err := transfer.UpdateFlags(r.Context(), r.Reader, 1, url)
+		_, err := transfer.UpdateFlags(r.Context(), r.Reader, 1, url, siteversion.Fourth)
 		if err == nil || !bytes.Equal(r.read(path), text) {
 			t.Errorf("%s: got %v, or the manifest has changed", name, err)
 		}
@@ -94,7 +95,7 @@ func TestFlagsAreWrittenOnlyToASoundManifestOfThatRun(t *testing.T) {
 	writer.Unlock()
 
 	r.must(os.RemoveAll(r.path("")))
-	_, err = transfer.UpdateFlags(r.Context(), r.Reader, 1, url)
+	_, err = transfer.UpdateFlags(r.Context(), r.Reader, 1, url, siteversion.Fourth)
 	if _, made := os.Stat(r.path("")); err == nil || made == nil {
 		t.Errorf("with no mount: got %v, and the folder was made: %v", err, made == nil)
 	}

@@ -18,12 +18,16 @@ import (
 // tables returns a rig for a second destination of the same run, and the Config that writes Parquet tables there.
 func (r rig) tables() (rig, transfer.Config) {
 	r.to = r.TempDir()
-	maker, err := export.NewMaker(r.Context(), export.Config{Reader: r.Reader, Run: 1, Format: export.Parquet, Dir: r.TempDir(), Columns: []string{"event"}, Workers: 2})
+	c := r.config(false)
+	c.Tables, c.Maker = true, r.maker("event")
+	return r, c
+}
+
+func (r rig) maker(columns ...string) *export.Maker {
+	maker, err := export.NewMaker(r.Context(), export.Config{Reader: r.Reader, Run: 1, Format: export.Parquet, Dir: r.TempDir(), Columns: columns, Workers: 2})
 	r.must(err)
 	r.Cleanup(maker.Close)
-	c := r.config(false)
-	c.Tables, c.Maker = true, maker
-	return r, c
+	return maker
 }
 
 func (r rig) run(c transfer.Config) transfer.Result {

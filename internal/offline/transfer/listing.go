@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -52,6 +53,10 @@ func (t *transfer) awaitManifest(ctx context.Context) (manifest.Manifest, error)
 // manifest describes the folder as it is now. The caller holds t.mu.
 func (t *transfer) manifest() manifest.Manifest {
 	m := manifest.New(t.run, t.Tables)
+	if t.guarded || t.SiteVersion == nil || t.SiteVersion() >= siteversion.Fourth {
+		m.Guard()
+		m.Recipe = t.Recipe
+	}
 	m.Menus = maps.Clone(t.menus)
 	for _, block := range slices.Sorted(maps.Keys(t.cuts)) {
 		if _, listed := t.entries[block]; !listed {

@@ -22,13 +22,21 @@ import (
 // everyFile is more files than any run has.
 const everyFile = math.MaxInt
 
-// recordLoss makes a loss outlive this process. Call it before the file is written again.
-func (t *transfer) recordLoss(ctx context.Context, loss *verify.LossError) {
+// recordLoss has a suspicion confirmed, and makes the loss outlive this process. Call it before the file is written again.
+// It fails if there is no loss to record.
+func (t *transfer) recordLoss(ctx context.Context, suspected *verify.LossError) (*verify.LossError, error) {
 	if t.Supervisor != nil {
+		defer t.Supervisor.Suspect()()
+	}
+	loss, err := verify.Confirm(ctx, suspected, t.writer)
+	if err != nil {
+		return nil, err
+	} else if t.Supervisor != nil {
 		t.Supervisor.Lost(ctx, loss)
 	} else {
 		t.folder.LeaveNote(ctx, loss)
 	}
+	return loss, nil
 }
 
 // noteFailedCheck unlists a block whose file has failed its check. That is a loss unless the file has expired, and was
@@ -38,26 +46,38 @@ func (t *transfer) noteFailedCheck(ctx context.Context, b model.Block, e manifes
 	if expired && !t.folder.HasOnlyCopy(b) {
 		t.unlist(b.Block)
 	} else if err == nil {
-		t.noteLoss(ctx, b.Block)
+		_, err = t.noteLoss(ctx, t.folder.FilesLost([]manifest.Entry{e}, ids.Of(ids.One(b.Block))).After(failure))
 	}
 	return err
 }
 
-// noteLoss records that a block's file has gone or changed since it was verified. The block stays listed until the
-// loss is on record, so that a transfer which ends sooner leaves it for the next one to find.
-func (t *transfer) noteLoss(ctx context.Context, block uint64) {
-	t.tell(func() { t.lost.Add(ids.One(block)) })
-	if t.recordLoss(ctx, t.folder.Loss("", ids.Of(ids.One(block)))); ctx.Err() == nil {
-		t.unlist(block)
+// noteLoss records that some blocks' files have gone or changed since they were verified, and returns those for which
+// that is confirmed. They stay listed until the loss is on record, so that a transfer which ends sooner leaves it for the
+// next one to find.
+func (t *transfer) noteLoss(ctx context.Context, suspected *verify.LossError) (ids.Set, error) {
+	t.tell(func() { t.suspicions++ })
+	defer t.tell(func() { t.suspicions-- })
+	loss, err := t.recordLoss(ctx, suspected)
+	if err != nil {
+		return nil, err
 	}
+	t.tell(func() { t.lost.AddSet(loss.Blocks) })
+	for _, blocks := range loss.Blocks {
+		for block := blocks.First; block < blocks.End && ctx.Err() == nil; block++ {
+			t.unlist(block)
+		}
+	}
+	return loss.Blocks, nil
 }
 
-// lossError is nil if the destination has lost none of the run's files.
+// lossError is nil if the destination has lost none of the run's files, and none is under suspicion.
 func (t *transfer) lossError() (err error) {
 	t.tell(func() {
 		if len(t.lost) > 0 {
 			err = fmt.Errorf("%s has lost or altered the files of blocks %s, which had been verified there, so nothing more was freed. "+
 				"Put back any that were freed, and run this again once the storage is sound; or choose another destination", t.folder.URL(), archive.RangesText(t.lost))
+		} else if t.suspicions > 0 {
+			err = fmt.Errorf("a file in %s has failed its check, so nothing more was freed; run this again", t.folder.URL())
 		}
 	})
 	return err
@@ -72,9 +92,15 @@ func (t *transfer) watch(ctx context.Context, files int) (ids.Set, error) {
 	entries = t.watched.Next(entries, files)
 	gone, err := t.folder.Missing(ctx, entries)
 	for _, e := range entries {
-		if gone.Has(e.Block) {
-			t.noteLoss(ctx, e.Block)
+		if gone.Has(e.Block) && t.listed(e.Block).SHA256 != e.SHA256 { // a worker has since replaced it with a new revision
+			gone.Remove(ids.One(e.Block))
 		}
+	}
+	if len(gone) == 0 {
+		return nil, err
+	}
+	if gone, err = t.noteLoss(ctx, t.folder.FilesLost(entries, gone)); errors.Is(err, verify.ErrCleared) {
+		return nil, nil
 	}
 	return gone, err
 }
@@ -96,7 +122,7 @@ func (t *transfer) noteLostFolder(ctx context.Context) error {
 	}
 	expired, err := t.folder.ExpiredWithManifest(ctx, blocks)
 	if err == nil && !expired {
-		t.recordLoss(ctx, t.folder.Loss("", blocks))
+		_, err = t.recordLoss(ctx, t.folder.EntriesLost(blocks))
 	}
 	return err
 }
@@ -106,7 +132,7 @@ func (t *transfer) settleNotes(ctx context.Context, outcome error) error {
 	if t.Supervisor != nil || t.folder == nil || ctx.Err() != nil {
 		return nil
 	}
-	err := t.folder.NoteLosses(ctx, outcome, t.writer != nil)
+	err := t.folder.NoteLosses(ctx, outcome, t.writer)
 	if t.Free {
 		err = errors.Join(err, t.folder.RemoveSpentNotes(ctx))
 	}

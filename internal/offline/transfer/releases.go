@@ -66,9 +66,11 @@ func (t *transfer) placeRelease(ctx context.Context, hash release.Hash) error {
 	err := r.ReadBack(ctx, t.folder, hash, r.listed[hash] != "")
 	loss, lost := errors.AsType[*verify.LossError](err)
 	if lost && !slices.Contains(r.lost, name) {
+		if _, err := t.recordLoss(ctx, loss); err != nil {
+			return err
+		}
 		r.lost = append(r.lost, name)
 		t.folder.Notice("warning: %s had lost or altered %s", t.folder.URL(), name)
-		t.recordLoss(ctx, loss)
 	}
 	if lost || errors.Is(err, verify.ErrNotCopied) || errors.Is(err, verify.ErrExpired) {
 		if err = t.writer.Put(ctx, name, func(w io.Writer) error { return t.Reader.Releases.WriteTar(ctx, hash, w) }); err != nil {

@@ -21,10 +21,13 @@ type Supervisor interface {
 	Run() model.RunInfo
 	// Verified reports whether a block's file is on record as read back. A transfer that resumes then checks only its size.
 	Verified(block uint64) bool
-	// OnRecord reports whether a block counts as copied under the present policy.
+	// OnRecord reports whether a block counts as copied under the present policy. It matters if the manifest names no recipe.
 	OnRecord(block uint64) bool
 	// Listed is called with each manifest, once that has been read back.
 	Listed(context.Context, manifest.Manifest)
+	// Suspect is called when a file has failed its check. Nothing may be freed until resolved is called, which follows any
+	// call of Lost for that file.
+	Suspect() (resolved func())
 	// Lost is called when a file that had been read back has gone or changed, and before the file is written again.
 	// It returns once the loss would outlive this process, or once the context has ended.
 	Lost(context.Context, *verify.LossError)

@@ -16,6 +16,7 @@ type supervisor struct {
 	run      model.RunInfo
 	confirms *int // if set, how many more times the turn holds
 	recorded ids.Set
+	lost     func() // if set, it is called for each loss
 }
 
 func (s supervisor) ConfirmTurn(context.Context) error {
@@ -31,8 +32,28 @@ func (s supervisor) Run() model.RunInfo                      { return s.run }
 func (s supervisor) Verified(block uint64) bool              { return s.recorded.Has(block) }
 func (s supervisor) OnRecord(block uint64) bool              { return s.recorded.Has(block) }
 func (supervisor) Listed(context.Context, manifest.Manifest) {}
-func (supervisor) Lost(context.Context, *verify.LossError)   {}
+func (supervisor) Suspect() func()                           { return func() {} }
 func (supervisor) Troubled(error)                            {}
+
+func (s supervisor) Lost(context.Context, *verify.LossError) {
+	if s.lost != nil {
+		s.lost()
+	}
+}
+
+func TestAListedTableIsMadeAgainOnlyForAnotherRecipe(t *testing.T) {
+	r, c := newRig(t).tables()
+	c.Recipe = "narrow"
+	r.run(c)
+	c.Supervisor = supervisor{run: r.manifest().Run} // its predecessor died before control had heard of the tables
+	if got := r.run(c); got.Copied != 0 || !r.manifest().Complete {
+		t.Errorf("%+v, want all tables kept", got)
+	}
+	c.Recipe = "wide"
+	if got := r.run(c); got.Copied != 4 || !r.manifest().Complete {
+		t.Errorf("%+v, want all tables made again", got)
+	}
+}
 
 func TestAnOustedMoverLeavesAFinishedManifestAlone(t *testing.T) {
 	r := newRig(t)

@@ -23,6 +23,7 @@ import (
 
 // TableMaker writes a block's table to a local file. *export.Maker is one.
 type TableMaker interface {
+	SetFlags(model.BoardFlags)
 	Write(context.Context, model.Block) (export.File, error)
 }
 
@@ -65,11 +66,14 @@ func (t *transfer) placeTable(ctx context.Context, b model.Block) (o outcome, er
 	return o, t.folder.ReadBack(ctx, o.Entry)
 }
 
-// withdrawUnrecordedTables has the tables made again that are not on record, since they may have the columns of an earlier
-// policy. Their files stay until they are replaced.
-func (t *transfer) withdrawUnrecordedTables(s Supervisor) {
+// withdrawOutdatedTables has the tables made again if the earlier manifest names another recipe. If it names none, only the
+// tables that are on record are known to have the present columns. The files stay until they are replaced.
+func (t *transfer) withdrawOutdatedTables(recipe string) {
+	if !t.Tables || t.Supervisor == nil || recipe != "" && recipe == t.Recipe {
+		return
+	}
 	for block, e := range t.entries {
-		if t.Tables && e.File != "" && !s.OnRecord(block) && !t.lost.Has(block) { // a lost one has just been made again
+		if e.File != "" && (recipe != "" || !t.Supervisor.OnRecord(block)) && !t.lost.Has(block) { // a lost one has just been made again
 			e.Record = nil
 			t.withdrawn[block] = e
 			t.settled.Remove(ids.One(block))
@@ -91,6 +95,7 @@ func (t *transfer) writeTable(ctx context.Context, b model.Block, e *manifest.En
 
 // makeTable makes a block's table in a local file, describes it in the block's entry, and lends it to use.
 func (t *transfer) makeTable(ctx context.Context, b model.Block, e *manifest.Entry, use func(io.ReaderAt) error) error {
+	t.tell(func() { t.Maker.SetFlags(t.run.Flags) })
 	table, err := t.Maker.Write(ctx, b)
 	if err != nil {
 		return err

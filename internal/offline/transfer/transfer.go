@@ -25,6 +25,7 @@ import (
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -49,10 +50,14 @@ type Config struct {
 	// Progress is called for each block once it is verified. Its calls do not overlap each other, or those of Notice.
 	Progress func(Progress)
 
+	// SiteVersion says which keys a manifest may have. Without it, all may be written.
+	SiteVersion func() siteversion.Version
+
 	// The other fields are for movers.
 
 	Supervisor Supervisor
 	Maker      TableMaker // if the destination holds Tables
+	Recipe     string     // stands for the Maker's settings; tables of another recipe are made again
 }
 
 // Progress is a block that is at the destination.
@@ -88,6 +93,8 @@ type transfer struct {
 	began  time.Time
 	// mending is set while the entries are those of a damaged manifest.
 	mending bool
+	// guarded means that the earlier manifest kept earlier programs out, so that the site's version need not be known.
+	guarded bool
 
 	// These belong to the goroutine that polls the ledger.
 	visited     map[uint64]revision
@@ -99,23 +106,24 @@ type transfer struct {
 	watched  verify.Watch
 	releases releaseFiles
 
-	mu        sync.Mutex
-	run       model.RunInfo
-	cuts      map[uint64]model.BlockCut // of every block that the ledger has listed
-	entries   map[uint64]manifest.Entry
-	withdrawn map[uint64]manifest.Entry
-	files     map[uint64][]string    // that the folder has had of each block, listed or not
-	own       map[string]bool        // files that the ledger or a sound manifest names as this site's
-	apart     map[uint64]model.Block // placed blocks whose entry does not name the site's archive
-	putOff    ids.Set                // blocks whose stores did not answer in this pass
-	awaited   ids.Set                // or in any
-	menus     conditions.Texts
-	changed   bool      // since the manifest was last written
-	news      []outcome // the blocks placed since the manifest was last written
-	lost      ids.Set   // blocks whose files were verified here once, and have gone or changed
-	failures  map[uint64]error
-	troubles  int // how many of the failures may be temporary
-	result    Result
+	mu         sync.Mutex
+	run        model.RunInfo
+	cuts       map[uint64]model.BlockCut // of every block that the ledger has listed
+	entries    map[uint64]manifest.Entry
+	withdrawn  map[uint64]manifest.Entry
+	files      map[uint64][]string    // that the folder has had of each block, listed or not
+	own        map[string]bool        // files that the ledger or a sound manifest names as this site's
+	apart      map[uint64]model.Block // placed blocks whose entry does not name the site's archive
+	putOff     ids.Set                // blocks whose stores did not answer in this pass
+	awaited    ids.Set                // or in any
+	menus      conditions.Texts
+	changed    bool      // since the manifest was last written
+	news       []outcome // the blocks placed since the manifest was last written
+	lost       ids.Set   // blocks whose files were verified here once, and have gone or changed
+	suspicions int       // files that have failed their check, and are being looked at again
+	failures   map[uint64]error
+	troubles   int // how many of the failures may be temporary
+	result     Result
 }
 
 func newTransfer(c Config) *transfer {
@@ -213,7 +221,10 @@ func (t *transfer) resume(ctx context.Context) error {
 	if err := t.noteLostFolder(ctx); err != nil {
 		return err
 	}
-	earlier, damage, err := t.earlierManifest(ctx)                   // again, now that nobody else can write it
+	earlier, damage, err := t.earlierManifest(ctx) // again, now that nobody else can write it
+	if err == nil && t.Supervisor != nil {         // the mount may have gone since the mover looked, and the manifest with it
+		err = t.folder.CheckMark(ctx)
+	}
 	if damage != nil && uint64(len(earlier.Blocks)) > t.run.Blocks { // no entry can be trusted, but their number can
 		err = cmp.Or(err, notMended(damage, "it has more blocks than the ledger"))
 	} else if err == nil {
@@ -223,6 +234,7 @@ func (t *transfer) resume(ctx context.Context) error {
 		return err
 	}
 	maps.Copy(t.menus, earlier.Menus)
+	t.guarded = earlier.Guarded()
 	t.releases.listed = earlier.Releases
 	for _, e := range earlier.Blocks {
 		t.entries[e.Block] = e
@@ -237,7 +249,9 @@ func (t *transfer) resume(ctx context.Context) error {
 		t.own[name] = damage == nil
 	}
 	if damage != nil {
-		t.recordLoss(ctx, t.folder.Loss(destination.ManifestName, nil))
+		if _, err := t.recordLoss(ctx, t.folder.ManifestLost(nil)); err != nil {
+			return err
+		}
 		if err := t.mend(ctx, damage); err != nil {
 			return err
 		}
@@ -246,7 +260,10 @@ func (t *transfer) resume(ctx context.Context) error {
 	if err == nil { // the ledger has listed all its blocks, so any other entry is damage
 		maps.DeleteFunc(t.entries, func(block uint64, _ manifest.Entry) bool { _, exists := t.cuts[block]; return !exists })
 	}
-	t.supervised(t.withdrawUnrecordedTables)
+	if damage != nil {
+		earlier.Recipe = ""
+	}
+	t.withdrawOutdatedTables(earlier.Recipe)
 	t.changed = true
 	news, unwritten := t.list(ctx, everyFile)
 	if err := cmp.Or(err, unwritten); err != nil {

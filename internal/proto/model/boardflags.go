@@ -40,7 +40,7 @@ type BoardFlags struct {
 	Unwatched ids.Set `json:"unwatched,omitempty"`
 	// Changes counts the changes of Bad and Unwatched.
 	Changes uint64 `json:"changes,omitempty"`
-	// Amended is when an operator last changed Bad.
+	// Amended is the time of the last of those changes. Before site version 4, control dated only the operators' changes.
 	Amended time.Time `json:"amended,omitzero"`
 	// Checking means that control has yet to finish with the blocks from Checked on.
 	Checking bool   `json:"checking,omitempty"`

@@ -64,6 +64,12 @@ func (c RunCopy) Done(run RunInfo) bool {
 	return c.Finished && run.Drained && c.Revisions == run.Revisions && c.Flags == run.Flags.Edition() && c.Complete.Len() >= run.Complete
 }
 
+// LacksFlags reports whether the destination lists blocks under another edition of the flags than the run's, even if the
+// run has yet to drain.
+func (c RunCopy) LacksFlags(run RunInfo) bool {
+	return c.Flags != run.Flags.Edition() && len(c.Complete)+len(c.Damaged) > 0
+}
+
 // TransferStatus is how the site's own transfers are getting on.
 type TransferStatus struct {
 	// Mover is the node that does the work. It is empty if none is heard.
@@ -86,7 +92,7 @@ type DestinationStatus struct {
 	// Stream is set if the destination gets only that stream.
 	Stream string `json:"stream,omitempty"`
 	// WaitingBlocks counts the closed blocks that have yet to be copied, and WaitingRuns the runs that are done on the
-	// site but not yet at the destination.
+	// site but not yet at the destination, or whose copy lacks their latest flags.
 	WaitingBlocks uint64 `json:"waiting_blocks"`
 	WaitingRuns   int    `json:"waiting_runs"`
 	// BehindS estimates how long the oldest of those has waited. It can be too low under a new leader of control.

@@ -124,6 +124,7 @@ func (fs *Fills) ChangeFlags(f *Fill, blocks ids.Range, change func(model.BoardF
 	for _, r := range f.Runs {
 		if own := r.Blocks().Clip(blocks); !own.Empty() {
 			r.Flags = change(r.Flags, ids.Range{First: own.First - r.First, End: own.End - r.First})
+			r.Flags.Amended = fs.Now.UTC()
 			fs.SaveRun(r)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
-	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
@@ -118,7 +117,7 @@ func (p *place) checkHolds(ctx context.Context, run model.RunInfo, blocks []mode
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) || manifest.Damaged(err) {
-		return p.Loss(destination.ManifestName, nil)
+		return p.ManifestLost(nil)
 	} else if err != nil {
 		return err
 	} else if err := p.CheckOwn(m, run); err != nil {
@@ -163,19 +162,21 @@ func numbersOf(blocks []model.Block) (numbers ids.Set) {
 
 func (p *place) checkHoldsBlock(ctx context.Context, b model.Block, e manifest.Entry) error {
 	defer p.Checked()
-	lost, otherFile := p.Loss("", ids.Of(ids.One(b.Block))), !p.Tables && e.File != manifest.SiteFile(b)
+	block, otherFile := ids.Of(ids.One(b.Block)), !p.Tables && e.File != manifest.SiteFile(b)
 	if otherFile {
 		if err := p.CheckSupersedes(ctx, b, e); err != nil {
 			return err
 		}
 	}
 	if e.File == "" && !p.isHome { // a command may be copying an expired run again
-		if expired, err := p.ExpiredWithManifest(ctx, lost.Blocks); expired || err != nil {
+		if expired, err := p.ExpiredWithManifest(ctx, block); expired || err != nil {
 			return err
 		}
 	}
-	if e.File == "" || otherFile && e.State == model.Complete && e.Revision == b.Revision {
-		return lost
+	if e.File == "" {
+		return p.EntriesLost(block)
+	} else if otherFile && e.State == model.Complete && e.Revision == b.Revision { // a sound manifest says so, and needs no second look
+		return &verify.LossError{To: p.To, Run: p.Run, Folder: p.URL(), Blocks: block}
 	}
 	if e.State != b.State || e.Revision != b.Revision || otherFile {
 		return fmt.Errorf("%s does not yet have the present revision of block %d", p.URL(), b.Block)
@@ -190,7 +191,7 @@ func (p *place) checkHoldsBlock(ctx context.Context, b model.Block, e manifest.E
 		if expired, err := p.Expired(ctx, e, err); expired && !p.isHome || err != nil {
 			return err
 		}
-		return lost
+		return p.FilesLost([]manifest.Entry{e}, block).After(err)
 	})
 }
 

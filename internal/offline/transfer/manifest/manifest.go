@@ -28,10 +28,14 @@ type Manifest struct {
 	Format  string `json:"format"`
 	Version int    `json:"version"`
 	// Complete means that the run is finished, and Blocks has all of it.
-	Complete bool             `json:"complete"`
-	Run      model.RunInfo    `json:"run"`
-	Menus    conditions.Texts `json:"menus"` // texts, by version
-	Blocks   []Entry          `json:"blocks"`
+	Complete bool          `json:"complete"`
+	Run      model.RunInfo `json:"run"`
+	// FlagsEdition is the edition of the run's flags, once Guard has been called. Encode keeps it up to date.
+	FlagsEdition *uint64 `json:"flags_edition,omitempty"`
+	// Recipe stands for the settings with which the listed tables were made.
+	Recipe string           `json:"recipe,omitempty"`
+	Menus  conditions.Texts `json:"menus"` // texts, by version
+	Blocks []Entry          `json:"blocks"`
 	// Releases names the tar file of each release and payload that the menus use, by its hash.
 	Releases map[release.Hash]string `json:"releases,omitempty"`
 	// Pending is the run's other blocks, which the folder lacks.
@@ -53,6 +57,13 @@ func New(run model.RunInfo, tables bool) Manifest {
 	}
 	return m
 }
+
+// Guard keeps the programs of site versions before the fourth from writing the manifest back. They would drop what they do
+// not know of the run's flags, but they refuse a manifest that has an unknown key outside its run.
+func (m *Manifest) Guard() { m.FlagsEdition = new(m.Run.Flags.Edition()) }
+
+// Guarded reports whether Guard has been called.
+func (m Manifest) Guarded() bool { return m.FlagsEdition != nil }
 
 // HasTables reports whether the folder holds a table of each block, and not the block's archive.
 func (m Manifest) HasTables() bool { return m.Format == tablesFormat }
@@ -127,6 +138,9 @@ func checksumOf(text []byte, value string) string {
 
 // Encode returns the manifest as it is stored.
 func (m Manifest) Encode() ([]byte, error) {
+	if m.Guarded() {
+		m.Guard()
+	}
 	text, err := json.MarshalIndent(sealed{Manifest: m}, "", " ")
 	if err != nil {
 		return nil, err
@@ -173,8 +187,8 @@ func read(ctx context.Context, from destination.Destination, text *bytes.Buffer)
 	return Manifest{}, fmt.Errorf("%s in %s %w", destination.ManifestName, from.URL(), err)
 }
 
-// findUnknownKey looks at the keys of a manifest and of its entries. It passes over the records of the run and its
-// blocks, which a transfer takes afresh from the ledger.
+// findUnknownKey looks at the keys of a manifest, of its entries and of the run's flags. It passes over the rest of the
+// records of the run and its blocks, which a transfer takes afresh from the ledger.
 func findUnknownKey(text []byte) error {
 	type entry struct {
 		Entry
@@ -185,7 +199,14 @@ func findUnknownKey(text []byte) error {
 		Run    json.RawMessage `json:"run"`
 		Blocks []entry         `json:"blocks"`
 	}
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(&m)
+	strictly := func(text []byte) *json.Decoder {
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.DisallowUnknownFields()
+		return decoder
+	}
+	var run map[string]json.RawMessage
+	if err := strictly(text).Decode(&m); err != nil || json.Unmarshal(m.Run, &run) != nil || run["board_flags"] == nil {
+		return err
+	}
+	return strictly(run["board_flags"]).Decode(new(model.BoardFlags))
 }

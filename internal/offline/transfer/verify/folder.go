@@ -44,6 +44,8 @@ type Config struct {
 
 	// Turn is that of the mover. See destination.Turn.
 	Turn destination.Turn
+	// Life ends with the mover's process, and not with its turn.
+	Life context.Context
 	// FirstRun is the oldest run whose files the destination is still expected to have.
 	FirstRun ids.Run
 	// Roll, if set, carries the checks of the other runs on from where the mover's earlier batches have left them.
@@ -98,7 +100,7 @@ func (f *Folder) beside(run ids.Run) (_ *Folder, err error) {
 
 // HasOnlyCopy reports whether a block's events were freed into this folder.
 func (f *Folder) HasOnlyCopy(b model.Block) bool {
-	return b.Freed != nil && destination.Same(b.Freed.URL, f.URL())
+	return b.Freed != nil && !f.Tables && destination.Same(f.URL(), b.Freed.URL)
 }
 
 // inPolicy returns what the site knows of the destination, if it is one of the site's own.
@@ -106,7 +108,10 @@ func (f *Folder) inPolicy() (known model.DestinationStatus, is bool) {
 	if f.Policy == nil {
 		return known, false
 	}
-	at := slices.IndexFunc(f.Policy.Destinations, func(d model.DestinationStatus) bool { return site.SamePlace(d.URL, f.To) })
+	at := slices.IndexFunc(f.Policy.Destinations, func(d model.DestinationStatus) bool { return d.URL == f.To })
+	if at < 0 {
+		at = slices.IndexFunc(f.Policy.Destinations, func(d model.DestinationStatus) bool { return destination.Same(f.To, d.URL) })
+	}
 	if at < 0 {
 		return known, false
 	}
@@ -121,14 +126,15 @@ func (f *Folder) IsSites() bool {
 
 // CheckMark fails if the URL is one of the site's own destinations, and leads here to other storage than the site knows.
 func (f *Folder) CheckMark(ctx context.Context) error {
+	return Retry(ctx, func() error { return f.checkMarkOnce(ctx) })
+}
+
+func (f *Folder) checkMarkOnce(ctx context.Context) error {
 	known, _ := f.inPolicy()
 	if known.Mark == "" {
 		return nil
 	}
-	err := Retry(ctx, func() error {
-		_, err := destination.CheckMark(ctx, f.To, known.Mark)
-		return err
-	})
+	_, err := destination.CheckMark(ctx, f.To, known.Mark)
 	if errors.Is(err, destination.ErrStrange) {
 		return fmt.Errorf("%w; if its mount is missing on this machine, mount it", err)
 	}

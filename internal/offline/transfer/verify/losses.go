@@ -19,9 +19,11 @@ import (
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/release"
 )
 
-// LossError says that a destination has lost or altered a file that had been read back from it.
+// LossError says that a destination has lost or altered a file that had been read back from it. Pass it to Confirm before
+// you record it.
 type LossError struct {
 	To     string // as in Config
 	Run    ids.Run
@@ -30,6 +32,19 @@ type LossError struct {
 	File   string  // set if the file is not a block's
 	// OnlyCopy means that the blocks are known to have been freed into the folder.
 	OnlyCopy bool
+
+	// These say what Confirm is to look at again. With neither sought nor release, that is the manifest.
+	seenIn  *Folder // nil if there is nothing to look at
+	sought  []manifest.Entry
+	release release.Hash
+	misread bool // see After
+}
+
+// After notes how the look failed, and returns e. Storage that has once given other bytes, or a bad sector, is not cleared
+// by reading well the next time.
+func (e *LossError) After(failure error) *LossError {
+	e.misread = failure != nil && !errors.Is(failure, fs.ErrNotExist)
+	return e
 }
 
 func (e *LossError) Error() string {
@@ -40,14 +55,34 @@ func (e *LossError) Error() string {
 	return fmt.Sprintf("%s has lost or altered %s, which had been verified there", e.Folder, cmp.Or(e.File, "the file of block "+archive.RangesText(e.Blocks)))
 }
 
-// Loss describes the loss of the files of some blocks, or of another file.
-func (f *Folder) Loss(file string, blocks ids.Set) *LossError {
-	return &LossError{To: f.To, Run: f.Run, Folder: f.URL(), Blocks: blocks, File: file}
+// ManifestLost describes the loss of the manifest, and of the blocks that went with it.
+func (f *Folder) ManifestLost(blocks ids.Set) *LossError {
+	return f.loss(destination.ManifestName, blocks)
 }
 
-// OnlyCopyLost describes the loss of files that blocks were freed into.
-func (f *Folder) OnlyCopyLost(blocks ids.Set) *LossError {
-	return &LossError{To: f.To, Run: f.Run, Folder: f.URL(), Blocks: blocks, OnlyCopy: true}
+// EntriesLost describes the loss of blocks that a manifest lists no more.
+func (f *Folder) EntriesLost(blocks ids.Set) *LossError { return f.loss("", blocks) }
+
+// FilesLost describes the loss of the files that some entries have for the given blocks.
+func (f *Folder) FilesLost(entries []manifest.Entry, blocks ids.Set) *LossError {
+	loss := f.loss("", blocks)
+	for _, e := range entries {
+		if blocks.Has(e.Block) {
+			loss.sought = append(loss.sought, e)
+		}
+	}
+	return loss
+}
+
+// OnlyCopyLost is FilesLost for files that the blocks were freed into.
+func (f *Folder) OnlyCopyLost(entries []manifest.Entry, blocks ids.Set) *LossError {
+	loss := f.FilesLost(entries, blocks)
+	loss.OnlyCopy = true
+	return loss
+}
+
+func (f *Folder) loss(file string, blocks ids.Set) *LossError {
+	return &LossError{To: f.To, Run: f.Run, Folder: f.URL(), Blocks: blocks, File: file, seenIn: f}
 }
 
 // Losses returns every loss that an error reports.
@@ -265,7 +300,7 @@ func (f *Folder) CheckKept(ctx context.Context, m manifest.Manifest, w *Watch) e
 		gone, err = f.Missing(ctx, w.Next(settled, FilesWatched))
 	}
 	if len(gone) > 0 {
-		return f.Loss("", gone)
+		return f.FilesLost(settled, gone)
 	}
 	return err
 }

@@ -134,11 +134,18 @@ func (f *Folder) checkIsBack(ctx context.Context, loss *LossError) error {
 	return folder.inspectOnlyCopies(ctx, freed, new(1), new(allowance(1)))
 }
 
-// NoteLosses notes the losses that a command's error reports. A command that has not written to the folder may be looking
+// NoteLosses notes the losses that a command's error reports. A command that has no lock on the folder may be looking
 // at a bare mount point, and then leaves nothing there. NoteLosses fails if any of the command's notes could not be left.
-func (f *Folder) NoteLosses(ctx context.Context, outcome error, hasWritten bool) error {
+func (f *Folder) NoteLosses(ctx context.Context, outcome error, lock destination.Writer) error {
 	for _, loss := range Losses(outcome) {
-		if hasWritten || f.IsSites() && f.CheckMark(ctx) == nil {
+		if lock == nil && (!f.IsSites() || f.CheckMark(ctx) != nil) {
+			continue
+		}
+		held := lock
+		if loss.Run != f.Run {
+			held = nil
+		}
+		if loss, _ = Confirm(ctx, loss, held); loss != nil { // the command has failed already
 			f.LeaveNote(ctx, loss)
 		}
 	}

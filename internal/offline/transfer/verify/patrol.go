@@ -101,32 +101,34 @@ func (f *Folder) inspectOnlyCopies(ctx context.Context, freed []manifest.Entry, 
 	if err != nil {
 		return err
 	}
-	if gone, err = f.reread(ctx, freed, gone, reads, bytes); len(gone) > 0 {
-		return f.OnlyCopyLost(gone)
+	gone, misread, err := f.reread(ctx, freed, gone, reads, bytes)
+	if len(gone) > 0 {
+		return f.OnlyCopyLost(freed, gone).After(misread)
 	}
 	return err
 }
 
 // reread reads as many files back as reads and bytes allow, and adds the blocks of those that have changed to gone.
-// It leaves it to its caller to look for files that are not there.
-func (f *Folder) reread(ctx context.Context, files []manifest.Entry, gone ids.Set, reads *int, bytes *allowance) (ids.Set, error) {
+// misread is the failure of the last of those. It leaves it to its caller to look for files that are not there.
+func (f *Folder) reread(ctx context.Context, files []manifest.Entry, gone ids.Set, reads *int, bytes *allowance) (_ ids.Set, misread, _ error) {
 	for shuffle(files); len(files) > 0 && *reads > 0 && *bytes > 0; files, *reads = files[1:], *reads-1 {
 		*bytes -= allowance(files[0].Bytes)
 		err := Retry(ctx, func() error {
 			if err := f.ReadBack(ctx, files[0]); errors.Is(err, errDiffers) || Unreadable(err) {
 				gone.Add(ids.One(files[0].Block))
+				misread = err
 			} else if !outOfBounds(err) && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 			return nil
 		})
 		if f.Checked(); err != nil && len(gone) == 0 {
-			return nil, fmt.Errorf("an earlier copy cannot be read back: %w", err)
+			return nil, nil, fmt.Errorf("an earlier copy cannot be read back: %w", err)
 		} else if err != nil {
 			break
 		}
 	}
-	return gone, nil
+	return gone, misread, nil
 }
 
 // onlyCopies describes the files that some blocks were freed into, if those are in this folder.

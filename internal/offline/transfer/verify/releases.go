@@ -68,6 +68,8 @@ func (r *Releases) ReadBack(ctx context.Context, f *Folder, hash release.Hash, l
 		return nil
 	}
 	name := releasestore.TarName(hash)
+	loss := f.loss(name, nil)
+	loss.release = hash
 	err := releasestore.CheckTar(ctx, f.At.ReadBack, hash)
 	gone := errors.Is(err, fs.ErrNotExist)
 	switch bad := gone || errors.Is(err, release.ErrDamaged) || Unreadable(err); {
@@ -79,9 +81,9 @@ func (r *Releases) ReadBack(ctx context.Context, f *Folder, hash release.Hash, l
 		} else if expired {
 			return ErrExpired
 		}
-		return f.Loss(name, nil)
+		return loss
 	case bad:
-		return f.Loss(name, nil)
+		return loss.After(err)
 	case err != nil && !Cold(err):
 		return err
 	}
@@ -129,7 +131,9 @@ func (r *Releases) CheckKept(ctx context.Context, f *Folder) error {
 		if lost, err := f.Missing(ctx, []manifest.Entry{file}); err != nil {
 			return err
 		} else if len(lost) > 0 {
-			return fmt.Errorf("%w; run this again once the storage is sound", f.Loss(file.File, nil))
+			loss := f.loss(file.File, nil)
+			loss.sought = []manifest.Entry{file}
+			return fmt.Errorf("%w; run this again once the storage is sound", loss)
 		}
 	}
 	return nil

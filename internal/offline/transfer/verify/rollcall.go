@@ -154,10 +154,10 @@ func (f *Folder) checkListing(ctx context.Context, run model.RunInfo, names []st
 		return false, err
 	}
 	lost, err := f.unexcused(ctx, gone, altered)
-	if err != nil {
-		return false, err
+	if len(lost) > 0 {
+		return false, f.FilesLost(absent, lost)
 	}
-	return len(lost) == 0 && len(gone) == len(absent), f.confirmLoss(ctx, run, absent, lost)
+	return err == nil && len(gone) == len(absent), err
 }
 
 // settledFiles returns what the manifest lists for complete blocks. It returns none if the manifest is on tape, or has expired.
@@ -169,41 +169,18 @@ func (f *Folder) settledFiles(ctx context.Context, run model.RunInfo) ([]manifes
 		if expired, err := f.ExpiredWithManifest(ctx, all); expired || err != nil {
 			return nil, err
 		}
-		return nil, f.Loss(destination.ManifestName, all)
+		return nil, f.ManifestLost(all)
 	case manifest.Damaged(err):
-		return nil, f.Loss(destination.ManifestName, nil)
+		return nil, f.ManifestLost(nil)
 	case err != nil && !outOfBounds(err):
 		return nil, fmt.Errorf("checking that the destination has kept run %d: %w", run.Number, err)
 	}
 	if blocks := Forgotten(m, run); err == nil && len(blocks) > 0 {
 		if expired, err := f.ExpiredWithManifest(ctx, blocks); !expired { // a command may be copying an expired run again
-			return nil, cmp.Or[error](err, f.Loss("", blocks))
+			return nil, cmp.Or[error](err, f.EntriesLost(blocks))
 		}
 	}
 	return m.SettledFiles(), nil
-}
-
-// confirmLoss reports those of the gone blocks that the manifest still lists as they were sought. A writer unlists a table
-// before it makes it again.
-func (f *Folder) confirmLoss(ctx context.Context, run model.RunInfo, sought []manifest.Entry, gone ids.Set) error {
-	if len(gone) == 0 {
-		return nil
-	}
-	failed := map[manifest.Entry]bool{}
-	for _, e := range sought {
-		failed[e] = gone.Has(e.Block)
-	}
-	listed, err := f.settledFiles(ctx, run)
-	var lost ids.Set
-	for _, e := range listed {
-		if failed[e] {
-			lost.Add(ids.One(e.Block))
-		}
-	}
-	if len(lost) == 0 {
-		return err
-	}
-	return f.Loss("", lost)
 }
 
 // inspectNext is the patrol of a destination into which no block is freed, so that the ledger does not know its files.
@@ -225,11 +202,14 @@ func (r *Roll) inspectNext(ctx context.Context, f *Folder, runs []model.RunInfo,
 		next := r.ahead[:min(len(r.ahead), files)]
 		r.ahead, files = r.ahead[len(next):], files-len(next)
 		gone, err := folder.Missing(ctx, next)
+		var misread error
 		if err == nil {
-			gone, err = folder.reread(ctx, next, gone, &reads, &r.bytes)
+			gone, misread, err = folder.reread(ctx, next, gone, &reads, &r.bytes)
 		}
-		if err := cmp.Or(err, folder.confirmLoss(ctx, r.inspected, next, gone)); err != nil {
+		if err != nil {
 			return err
+		} else if len(gone) > 0 {
+			return folder.FilesLost(next, gone).After(misread)
 		}
 	}
 	return nil

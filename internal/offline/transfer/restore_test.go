@@ -5,13 +5,12 @@ import (
 	"strings"
 	"testing"
 
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/offline/transfer"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
 // A run is at both destinations of a policy, and has been freed into the first. Each then gets empty storage in turn.
-func TestOpenBugAReplacedFirstDestinationIsNotRefilledFromTheSecond(t *testing.T) {
+func TestAReplacedFirstDestinationIsRefilledFromTheSecond(t *testing.T) {
 	first := newRig(t)
 	second := first
 	second.to = t.TempDir()
@@ -34,9 +33,11 @@ func TestOpenBugAReplacedFirstDestinationIsNotRefilledFromTheSecond(t *testing.T
 	if got, err := replaceAndRefill(second); err != nil || got.Copied != 3 {
 		t.Fatalf("the second destination is not refilled from the first: %+v, %v", got, err)
 	}
-	got, err := replaceAndRefill(first)
-	if err != nil && !strings.Contains(err.Error(), "the stores no longer have its events") {
-		t.Fatal(err)
+	if got, err := replaceAndRefill(first); err != nil || got.Copied != 3 || !first.manifest().Complete {
+		t.Fatalf("the first destination is not refilled from the second: %+v, %v", got, err)
 	}
-	openbug.Expect(t, got.Copied < 3, "a policy's first destination does not get its freed runs again, although the second has them")
+	second.spoil(1)
+	if got, err := replaceAndRefill(first); got.Copied != 2 || err == nil || !strings.Contains(err.Error(), "the stores no longer have its events") {
+		t.Errorf("with one file spoiled at the second: %+v, %v", got, err)
+	}
 }

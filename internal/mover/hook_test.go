@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -26,7 +25,7 @@ func listOneBlock(j *job) {
 }
 
 // Five runs have ended, and the fourth is the last to be decided. The others are copied, and only their hooks are left.
-func TestOpenBugHungHooksKeepAnotherRunFromBeingCopied(t *testing.T) {
+func TestHungHooksKeepNoOtherRunFromBeingCopied(t *testing.T) {
 	const late = ids.Run(4)
 	begunWithinAnHour := func(hooksHang bool) (begun bool) {
 		synctest.Test(t, func(t *testing.T) {
@@ -60,17 +59,20 @@ func TestOpenBugHungHooksKeepAnotherRunFromBeingCopied(t *testing.T) {
 	if !begunWithinAnHour(false) {
 		t.Fatal("the run is not begun although the other runs' hooks have returned")
 	}
-	openbug.Expect(t, !begunWithinAnHour(true), "a hook that hangs for three runs keeps an older run than the newest from being copied")
+	if !begunWithinAnHour(true) {
+		t.Error("a hook that hangs for three runs keeps an older run than the newest from being copied")
+	}
 }
 
 // A mover is paused with a table still to announce. Its successor makes that table again, with another checksum.
-func TestOpenBugAMoverThatWakesWithoutTheTurnStillCallsTheHook(t *testing.T) {
+func TestAMoverThatWakesWithoutTheTurnCallsNoHook(t *testing.T) {
 	callsHook := func(hearsFirst bool) (called bool) {
 		synctest.Test(t, func(t *testing.T) {
 			m, outcome := inTurn(t), make(chan error, 1)
 			m.turn.policy.OnFile = absentHook
 			j := m.turn.newJob(nodeapi.RunWork{}, site.Destination{URL: "file:///tape", Format: "parquet"})
 			listOneBlock(j)
+			m.follow(t.Context(), m.report(), nodeapi.MoverOrders{Turn: 1})
 			time.Sleep(time.Minute)
 
 			report := m.report()
@@ -91,5 +93,24 @@ func TestOpenBugAMoverThatWakesWithoutTheTurnStillCallsTheHook(t *testing.T) {
 	if callsHook(true) {
 		t.Fatal("a mover that knows that its turn has ended calls the hook")
 	}
-	openbug.Expect(t, callsHook(false), "a mover that wakes after its turn gives the catalogue the checksums of tables that may have been replaced")
+	if callsHook(false) {
+		t.Error("a mover that wakes after its turn gives the catalogue the checksums of tables that may have been replaced")
+	}
+}
+
+func TestAHungHookKeepsNoFlagFromItsOwnRun(t *testing.T) {
+	m, stopped := inTurn(t), false
+	var work nodeapi.RunWork
+	work.Run.Blocks, work.Run.Complete, work.Run.Drained = 1, 1, true
+	j := m.turn.newJob(work, site.Destination{URL: "file:///tape"})
+	j.run = work.Run
+	listOneBlock(j)
+	j.stop, j.copied = func() { stopped = true }, true
+	if m.turn.schedule(j.to.URL, []*job{j}, time.Now()); stopped {
+		t.Fatal("the hook is stopped for nothing")
+	}
+	j.run.Flags.Changes++
+	if m.turn.schedule(j.to.URL, []*job{j}, time.Now()); !stopped {
+		t.Error("the flag must wait for the hook")
+	}
 }

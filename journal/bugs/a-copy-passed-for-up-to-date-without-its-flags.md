@@ -1,0 +1,13 @@
+# A copy passed for up to date without its flags (M9)
+
+**Found by** the testers of the readers, of the decisions and of a physicist's work, in four scripts. A flag never reached the copy of a run that waited for stage two. A run that was freed by hand missed control's later flags, and still had the site's date. Two flags within one second had one date.
+
+**Cause.** "Up to date" had three definitions. The movers and `transfer status` compared the flags' edition only once a run had drained, and before that only counts of blocks. `lumi --from` printed the time of the last operator's flag, in whole seconds.
+
+**Fix.** `RunCopy.LacksFlags` compares the edition for any run, and the movers, their queue and `transfer status` use it. Control dates its own changes too. `lumi --from` prints what makes up the edition: the number of the last change, its exact time, and whether the check was unfinished.
+
+**Tests.** `TestAFlagIsWorkWhileItsRunWaitsForStageTwo`, `TestARunThatWaitsForStageTwoCountsAsWaitingWhileItsCopyLacksAFlag`, `TestFlagsAreKeptByRunAndOutdateItsCopies` and `TestTwoEditionsOfTheFlagsNeverReadAlike`.
+
+**Cost.** The notice has changed. A flag makes a mover resume a waiting run, which checks the size of each of its files.
+
+**Not taken.** `run list --json` could have had the edition as one number. But that number changes when a check ends, and a finished run's row is meant to change only with news. Nothing brings control's late flag to a folder that no mover tends, since no node need be able to write there. Such a copy can now be told to be outdated.
