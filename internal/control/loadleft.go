@@ -3,6 +3,7 @@ package control
 // This file asks whether the nodes that would be left could bear the load that the dispatcher has measured.
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -30,7 +31,23 @@ func (q *stopQuestion) checkLoad(resource model.Resource, nodes string, h headco
 	} else if load := loadOf(q.status, resource) / q.shareLeft(resource, h); load > 1 {
 		q.fleeting = true
 		q.object(true, "the beam would need %.0f%% of the %s that are left, which are %d of %d", 100*load, nodes, len(h.left), len(h.measured))
+	} else if load > q.shareShown() {
+		q.fleeting = true
+		q.object(true, "the beam may need more than the %s that are left, since its load is still rising; that takes up to %v from the fill's start", nodes, loadLag(q.readoutBuffer))
 	}
+}
+
+// shareShown is the least share of a steady beam's load that the estimate shows by now. It starts at zero with the fill.
+func (q *stopQuestion) shareShown() float64 {
+	run := q.status.Run
+	if run == nil || run.Ended {
+		return 1
+	}
+	age := q.Now.Sub(run.Began()) + time.Duration(run.OffsetNs)
+	if age <= 0 || age >= loadLag(q.readoutBuffer) {
+		return 1
+	}
+	return 1 - math.Exp(-age.Seconds()/q.readoutBuffer.Seconds())
 }
 
 // loadUnknown reports whether there may be beam whose load has not been measured.

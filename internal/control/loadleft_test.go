@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 )
 
@@ -64,10 +63,24 @@ func TestALoadThatIsNotKnownDoesNotCountAsNone(t *testing.T) {
 }
 
 // With a readout_buffer of 20 s, a true load of 0.77 first reads as 0.61. Three of four farm nodes could not bear it.
-func TestAFirstReadingOfTheLoadIsTrusted(t *testing.T) {
-	q := newStopQuestion(rollOf(smallSite()), smallSite(), "farm-0")
-	q.status.Run, q.status.Rates = &model.RunInfo{}, model.Rates{Known: true, Input: 100}
-	q.status.Run.Start, q.status.Loads = q.Now.Add(-6*time.Second), []model.Load{{Resource: model.FarmResource, Load: 0.61}}
-	q.checkLastNodes(func(string) bool { return false }, model.Buffer{})
-	openbug.Expect(t, len(q.obstacles) == 0, "a farm node is retired on a load that has yet to settle")
+func TestAFirstReadingOfTheLoadIsNotTrusted(t *testing.T) {
+	for name, c := range map[string]struct {
+		age, offset time.Duration
+		load        float64
+		refused     bool
+	}{
+		"a first reading":       {6 * time.Second, 0, 0.61, true},
+		"a far lower one":       {6 * time.Second, 0, 0.1, false},
+		"a settled one":         {70 * time.Second, 0, 0.74, false},
+		"a fill's second run's": {6 * time.Second, time.Hour, 0.61, false},
+	} {
+		q := newStopQuestion(rollOf(smallSite()), smallSite(), "farm-0")
+		q.readoutBuffer = 20 * time.Second
+		q.status.Run, q.status.Rates = &model.RunInfo{OffsetNs: int64(c.offset)}, model.Rates{Known: true, Input: 100}
+		q.status.Run.Start, q.status.Loads = q.Now.Add(-c.age), []model.Load{{Resource: model.FarmResource, Load: c.load}}
+		q.checkLastNodes(func(string) bool { return false }, model.Buffer{})
+		if len(q.obstacles) > 0 != c.refused || q.fleeting != c.refused {
+			t.Errorf("with %s, a retirement meets %v", name, q.obstacles)
+		}
+	}
 }

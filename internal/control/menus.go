@@ -10,6 +10,7 @@ import (
 
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/conditions"
+	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -63,23 +64,40 @@ func (l *leader) storeMenu(c caller, file userapi.MenuFile, check func(*menu.Men
 		return model.Menu{}, err
 	}
 	return durably(l, c, func(lg *ledger.Ledger, now time.Time) (model.Menu, error) {
-		if parsed.Respelled != "" {
-			if err := lg.Needs(siteversion.Third, "the spelling "+parsed.Respelled+" in a menu"); err != nil {
-				return model.Menu{}, err
-			}
-		}
-		if parsed.KeepsSummaries() {
-			if err := lg.Needs(siteversion.Third, "a stream with `keep`"); err != nil {
-				return model.Menu{}, err
-			}
-		}
-		if parsed.HasHistograms {
-			if err := lg.Needs(siteversion.Third, "a menu with histograms"); err != nil {
+		if version, feature := newestFeature(parsed); feature != "" {
+			if err := lg.Needs(version, feature); err != nil {
 				return model.Menu{}, err
 			}
 		}
 		return lg.PutMenu(c.who, toStore(parsed), now), nil
 	})
+}
+
+// newestFeature names the part of a menu that the fewest programs can read, and the site version that brought it.
+func newestFeature(m *menu.Menu) (_ siteversion.Version, feature string) {
+	switch {
+	case m.Respelled != "":
+		return siteversion.Third, "the spelling " + m.Respelled + " in a menu"
+	case m.KeepsSummaries():
+		return siteversion.Third, "a stream with `keep`"
+	case m.HasHistograms:
+		return siteversion.Third, "a menu with histograms"
+	}
+	return 0, ""
+}
+
+// menuForReader is the stored menu, unless the caller's program is too old for it. That would blame the menu's text.
+func (l *leader) menuForReader(c caller, ref userapi.MenuRef) (model.Menu, error) {
+	stored, err := l.menu(c, ref)
+	if err != nil || !c.speaksSiteVersion() || c.speaks.Newest >= l.siteVersion() {
+		return stored, err
+	}
+	if parsed, _ := l.parseStored(stored.Version); parsed != nil { // one that control cannot parse may still be of use to its reader
+		if version, feature := newestFeature(parsed); c.speaks.Newest < version {
+			return model.Menu{}, rpc.ErrSiteVersion.With("menu %s: %v, since %s needs site version %d", stored.Version, parcel.ErrNewer, feature, version)
+		}
+	}
+	return stored, nil
 }
 
 // admitMenu returns a menu's fingerprints, or refuses a menu whose algorithms cannot be checked.

@@ -31,7 +31,7 @@ type stopQuestion struct {
 }
 
 func newStopQuestion(roll rollCall, members []ledger.Member, chosen ...string) *stopQuestion {
-	q := &stopQuestion{rollCall: rollCall{viewOf(roll.View, members), roll.countsUntil}, processors: runtime.NumCPU(), members: members, chosen: map[string]bool{}}
+	q := &stopQuestion{rollCall: rollCall{viewOf(roll.View, members), roll.countsUntil, roll.readoutBuffer}, processors: runtime.NumCPU(), members: members, chosen: map[string]bool{}}
 	for _, name := range chosen {
 		q.chosen[name] = true
 	}

@@ -21,6 +21,8 @@ const storesReportWithin = nodeapi.SyncPeriod * 3 / 2
 type rollCall struct {
 	health.View
 	countsUntil map[string]time.Time // as in roster
+	// readoutBuffer is the site's, over which the dispatcher averages its estimates.
+	readoutBuffer time.Duration
 }
 
 // callRoll waits until every node that seems alive has sent another heartbeat, or has missed its turn.
@@ -32,7 +34,7 @@ func (l *leader) callRoll(ctx context.Context) rollCall {
 		now := time.Now()
 		due = now.Sub(asked) <= storesReportWithin || now.Sub(l.roster.Began) <= l.roster.LateAfter || l.roster.someDue(asked, now)
 	}
-	call := rollCall{l.roster.view(time.Now()), l.roster.countedOn()}
+	call := rollCall{l.roster.view(time.Now()), l.roster.countedOn(), l.site.ReadoutBuffer}
 	call.Asked = asked
 	return call
 }

@@ -107,7 +107,7 @@ func (s *server) routes() http.Handler {
 	route(mux, s, userapi.CallRuns, (*leader).runs)
 	route(mux, s, userapi.CallBlocks, (*leader).blocks)
 	route(mux, s, userapi.CallStores, (*leader).stores)
-	route(mux, s, userapi.CallMenu, (*leader).menu)
+	route(mux, s, userapi.CallMenu, (*leader).menuForReader)
 	route(mux, s, userapi.CallMenus, (*leader).menus)
 	route(mux, s, userapi.CallRelease, (*leader).release)
 	route(mux, s, userapi.CallReleases, (*leader).releases)

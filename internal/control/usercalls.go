@@ -9,9 +9,9 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
-	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/site/profile"
 	"valmont.example/kestrel/internal/site/yamlfile"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/transport/credentials"
 )
 

@@ -1,11 +1,13 @@
 package control
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"sync"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -44,10 +46,11 @@ func (w *witnesses) note(text []byte, now time.Time) {
 	}
 }
 
-// vouchFor reports whether stores in all of a site's racks but one have lately called, and no store knows of a commit after
-// the given one. It only keeps control from going on with a ledger that would prove stale, while a silent member may have
-// a better one. The new leader still makes the ledger's own, stricter check before it acts.
-func (w *witnesses) vouchFor(last mirrorwire.Position, stores []site.Node, now time.Time) bool {
+// vouchFor reports whether stores in all racks but one have lately called, and no store knows of a commit after the given
+// one. Racks that had left the site by that commit do not count. It only keeps control from going on with a ledger that
+// would prove stale, while a silent member may have a better one. The new leader still makes the ledger's own, stricter
+// check before it acts.
+func (w *witnesses) vouchFor(last commitlog.Record, stores []site.Node, now time.Time) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	maps.DeleteFunc(w.words, func(_ string, word witnessWord) bool { return now.Sub(word.at) > rpc.Patience })
@@ -56,13 +59,13 @@ func (w *witnesses) vouchFor(last mirrorwire.Position, stores []site.Node, now t
 		racks[n.Rack] = true
 	}
 	for _, word := range w.words {
-		if word.knows.Compare(last) > 0 {
+		if word.knows.Compare(last.At) > 0 {
 			return false
 		} else if word.knows.Era != 0 { // an empty disk knows nothing
 			heard[word.rack] = true
 		}
 	}
-	return len(heard) >= max(len(racks)-1, 1)
+	return len(heard) >= max(min(cmp.Or(last.RacksInUse, len(racks)), len(racks))-1, 1)
 }
 
 // vouched is the member's quorum.Config.Vouched.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/site"
@@ -38,14 +38,14 @@ func TestTheStoresVouchOnlyForALogThatHasAllThatTheyKnow(t *testing.T) {
 		now := time.Now()
 		w.note(must(json.Marshal(syncs[0])), now)
 		w.note(must(json.Marshal(syncs[1:])), now)
-		if got := w.vouchFor(own, stores, now.Add(c.ago)); got != c.want {
+		if got := w.vouchFor(commitlog.Record{At: own}, stores, now.Add(c.ago)); got != c.want {
 			t.Errorf("%s: got %v", name, got)
 		}
 	}
 }
 
 // Two of the site file's five racks have been retired, and every store that is left vouches for the log.
-func TestOpenBugRacksThatHaveLeftKeepTheStoresFromVouching(t *testing.T) {
+func TestRacksThatHaveLeftNeedNotVouch(t *testing.T) {
 	var stores []site.Node
 	var w witnesses
 	own, now := mirrorwire.Position{Era: 5, Seq: 9}, time.Now()
@@ -55,5 +55,9 @@ func TestOpenBugRacksThatHaveLeftKeepTheStoresFromVouching(t *testing.T) {
 	for _, store := range stores[:3] {
 		w.note(must(json.Marshal(nodeapi.StoreSync{Node: store, Mirror: mirrorwire.Report{Copy: own}})), now)
 	}
-	openbug.Expect(t, !w.vouchFor(own, stores, now), "racks that were retired or written off count as silent when control restarts without one of its nodes")
+	for inUse, want := range map[int]bool{3: true, 4: true, 5: false, 0: false} {
+		if got := w.vouchFor(commitlog.Record{At: own, RacksInUse: inUse}, stores, now); got != want {
+			t.Errorf("with %d racks in use on record, three vouch: %v", inUse, got)
+		}
+	}
 }

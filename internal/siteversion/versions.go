@@ -113,6 +113,8 @@ var Steps = []Step{
 		Summary: "More guards against lost events and wrong answers take effect. The changelog lists them.",
 		Changes: map[string]string{
 			// Each package that has changed has one entry, in alphabetical order.
+			"control/commitlog": "The record of the last commit counts the racks that are in use.",
+
 			"control/ledger": "A record has the histograms of a family of menus. A store's record says whether its disk has a mark yet. " +
 				"A fill's record lists the events that blocks have gained since their boards were checked, and says whether its stop has returned without its feeders.",
 

@@ -30,6 +30,8 @@ type Record struct {
 	Lossy  bool                `json:"lossy,omitempty"` // a recovery has gone on without some commits
 	Stale  string              `json:"stale,omitempty"` // why the ledger must be recovered
 	Breaks []Break             `json:"breaks,omitempty"`
+	// RacksInUse is how many racks had stores that were neither retired nor written off, or 0 if that is not on record.
+	RacksInUse int `json:"racks,omitempty"`
 }
 
 // Break is a recovery that went on without some commits. Those commits may have used the fill numbers from Fill on, in

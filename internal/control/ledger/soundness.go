@@ -7,7 +7,6 @@ import (
 
 	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/control/ledger/persist"
-	"valmont.example/kestrel/internal/proto/mirrorwire"
 )
 
 // CheckRecord finds damage in one stored record, whatever its format version.
@@ -24,13 +23,13 @@ func Era(key string, value []byte) (era int64, tells bool) {
 	if key != persist.MirrorKey {
 		return 0, false
 	}
-	return LastCommit(value).Era, true
+	return LastCommit(value).At.Era, true
 }
 
 // LastCommit reads how far a ledger reaches, from the same record as Era. It is zero if the record cannot be read, which Open reports.
-func LastCommit(value []byte) (at mirrorwire.Position) {
-	_ = loads(func(_ string, m *commitlog.Record) error { at = m.At; return nil })(persist.MirrorKey, value)
-	return at
+func LastCommit(value []byte) (last commitlog.Record) {
+	_ = loads(func(_ string, m *commitlog.Record) error { last = *m; return nil })(persist.MirrorKey, value)
+	return last
 }
 
 // Confirmed reports whether the stores have shown that no later ledger exists, and have mirrored this one.

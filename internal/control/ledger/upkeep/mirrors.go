@@ -18,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/sharedtext"
 )
 
@@ -73,6 +74,9 @@ func (mr *Mirrors) keep(records map[string][]byte) {
 // Number gives the next commit its position, and adds the commit log's own records to it.
 func (mr *Mirrors) Number() mirrorwire.Position {
 	at, withLineage := mr.commits.Number(mr.Head.Term, timeline.LastNumber(mr.fills.Runs))
+	if mr.commits.RacksInUse = 0; mr.SiteVersion() >= siteversion.Fourth {
+		mr.commits.RacksInUse = mr.members.Racks(func(st *tracker.Store) bool { return st.Standing == model.Present })
+	}
 	if mr.Dirty[persist.MirrorKey] = &mr.commits.Record; withLineage {
 		mr.Dirty[persist.LineageKey] = &mr.commits.Lineage
 	}
