@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -111,9 +112,10 @@ func changeAlarms(o *observation) {
 			which = fmt.Sprint(" for board ", f.Board)
 		}
 		o.raise(model.Alarm{
-			Name: boardChanged, Severity: model.Warning, Size: float64(len(boards)), Parties: boardParties(boards),
-			Message: fmt.Sprintf("The data of %s has changed since about block %d of run %d: %s shows %s%s, %s",
-				view.Boards(boards), since.Block, since.Run, f.Histogram, f.What, which, against(f)),
+			Name: boardChanged, Severity: model.Warning, Size: sizeOf(len(boards), f), Parties: boardParties(boards),
+			Message: fmt.Sprintf("The data of %s has changed since about block %d of run %d: %s shows %s%s, %s%s",
+				view.Boards(boards), since.Block, since.Run, f.Histogram, f.What, which, against(f),
+				laterDates(ofBoards, func(f changes.Finding) string { return fmt.Sprint("board ", f.Board) })),
 			Action: "Those events are judged as usual, and their blocks count as good. Check the high voltage, gain and thresholds there. " +
 				ifDataIsBad,
 		})
@@ -121,19 +123,54 @@ func changeAlarms(o *observation) {
 	if len(others) > 0 {
 		f, since := others[0], earliest(others)
 		o.raise(model.Alarm{
-			Name: histogramChanged, Severity: model.Warning, Size: float64(len(others)),
-			Message: fmt.Sprintf("The contents of %s have changed since about block %d of run %d: %s shows %s, %s",
-				someOf(names), since.Block, since.Run, f.Histogram, f.What, against(f)),
+			Name: histogramChanged, Severity: model.Warning, Size: sizeOf(len(others), f),
+			Message: fmt.Sprintf("The contents of %s have changed since about block %d of run %d: %s shows %s, %s%s",
+				someOf(names), since.Block, since.Run, f.Histogram, f.What, against(f),
+				laterDates(others, func(f changes.Finding) string { return f.Histogram })),
 			Action: "Look at the histogram in the control room, and call the expert of that detector or line. " +
 				ifDataIsBad,
 		})
 	}
 }
 
+// sizeOf ranks an alarm's moments by how many things have changed, and then by how clearly the one that it describes has.
+func sizeOf(changed int, described changes.Finding) float64 {
+	return float64(changed) + 1 - 1/(1+described.Strength)
+}
+
+func bySince(a, b changes.Finding) int {
+	return cmp.Or(cmp.Compare(a.Since.Run, b.Since.Run), cmp.Compare(a.Since.Block, b.Since.Block))
+}
+
 func earliest(findings []changes.Finding) changes.Place {
-	return slices.MinFunc(findings, func(a, b changes.Finding) int {
-		return cmp.Or(cmp.Compare(a.Since.Run, b.Since.Run), cmp.Compare(a.Since.Block, b.Since.Block))
-	}).Since
+	return slices.MinFunc(findings, bySince).Since
+}
+
+// laterDates is a sentence that dates each thing whose change began after the first, or nothing.
+func laterDates(findings []changes.Finding, nameOf func(changes.Finding) string) string {
+	const mostDates = 8
+	first, dated := earliest(findings), map[string]bool{}
+	var places []changes.Place
+	names := map[changes.Place][]string{}
+	for _, f := range slices.SortedStableFunc(slices.Values(findings), bySince) {
+		if name := nameOf(f); !dated[name] {
+			if dated[name] = true; f.Since != first {
+				places, names[f.Since] = append(places, f.Since), append(names[f.Since], name)
+			}
+		}
+	}
+	var dates []string
+	for i, place := range slices.Compact(places) {
+		if i == mostDates {
+			dates = append(dates, "others later still")
+			break
+		}
+		dates = append(dates, fmt.Sprintf("%s at about block %d of run %d", someOf(names[place]), place.Block, place.Run))
+	}
+	if len(dates) == 0 {
+		return ""
+	}
+	return ". Some began later: " + strings.Join(dates, "; ")
 }
 
 func against(f changes.Finding) string {

@@ -27,9 +27,12 @@ func transferAlarms(o *observation) {
 		mover = model.Parties(model.PartyNode, status.Mover)
 	}
 	trouble, loss, worst := status.FreeingTrouble, "", status.Destinations[0]
-	var unknown []string
+	var unknown, late []string
 	for _, d := range slices.Backward(status.Destinations) {
 		trouble, loss = cmp.Or(d.Trouble, trouble), cmp.Or(d.Loss, loss)
+		if d.BehindS > status.AlarmAfterS {
+			late = append(late, d.URL)
+		}
 		if d.BehindS >= worst.BehindS {
 			worst = d
 		}
@@ -38,6 +41,9 @@ func transferAlarms(o *observation) {
 		}
 	}
 	behind := fmt.Sprintf("The transfer to %s is about %s behind. Waiting: %s", worst.URL, view.Span(worst.BehindS), view.Waiting(worst))
+	if late = slices.DeleteFunc(late, func(url string) bool { return url == worst.URL }); len(late) > 0 {
+		behind += ". Also behind: " + someOf(late)
+	}
 	o.raiseIf(worst.BehindS > status.AlarmAfterS, model.Warning, "transfer_behind", behind,
 		"The events stay on the stores, which fill up meanwhile. `kestrel transfer status` shows each destination. Check that a mover runs, and the speed of its link.", mover...)
 	o.raiseIf(trouble != "", model.Warning, "transfer_failing", "A transfer keeps failing: "+trouble,

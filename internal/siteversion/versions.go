@@ -127,7 +127,7 @@ var Steps = []Step{
 			"offline/transfer/manifest": "A manifest names the edition of its flags, and the recipe of its tables.",
 
 			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs. " +
-				"A list of runs for a program that speaks this version leaves out repeated detectors.",
+				"A fill's figures count its flagged blocks. A list of runs for a program that speaks this version leaves out repeated detectors.",
 
 			"proto/nodeapi": "A store says whether its mount leaves no note on its machine. A readout says how long its backlog is. " +
 				"Samples of the boards say which events they are from, and may have checksums and the results of searches. A report of blocks says whose feeders a stop waits for, and whether only spilled events are left, which may be waiting for room. The previous program can ignore all of that.",

@@ -49,6 +49,8 @@ type Finding struct {
 	Board int `json:"board"`
 	// What is a phrase such as "amplitude at 50%".
 	What string `json:"what"`
+	// Strength is how surprising the last window that showed it was, as a multiple of what is significant.
+	Strength float64 `json:"-"`
 	// Reference is the run from which the histogram differs, or 0 for its usual counts.
 	Reference ids.Run `json:"reference,omitempty"`
 	// Since is a little before the change, unless that took long to show or events were built late.

@@ -195,6 +195,7 @@ func (t *track) note(w *window, verdicts []verdict, template Finding) (calm bool
 			}
 			if found != nil && template.Length <= found.Length && s.windows >= persistence { // the shortest that sees it will end it
 				template.Board, template.What, template.Since, template.Meant = t.board(row), v.what, found.Since, found.Meant
+				template.Strength = v.strength
 				*found = template
 			}
 		case v.known && v.strength < cleared && found != nil && found.Length == template.Length:

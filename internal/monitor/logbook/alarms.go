@@ -30,6 +30,8 @@ type episode struct {
 	Named            int                     `json:"named"`
 	NamedAtWorst     int                     `json:"named_at_worst,omitempty"`
 	Acknowledgements []model.Acknowledgement `json:"acknowledgements,omitempty"`
+	// afterwards has the costs that it has been charged for collisions since it was last seen. They may prove another board's.
+	afterwards []Cost
 }
 
 // Cost is a change in the count of events that are lost in the way that an alarm names.
@@ -67,6 +69,8 @@ func (b *Logbook) charge(c Cost, at time.Time) {
 	case e != nil:
 		if c.addTo(&e.Alarm); !c.From.IsZero() && c.From.Before(e.Since) {
 			e.Since = c.From.UTC()
+		} else if c.From.After(e.Seen) {
+			e.afterwards = append(e.afterwards, c)
 		}
 		b.changed = true
 	case c.From.IsZero():
@@ -96,6 +100,9 @@ func (b *Logbook) Resume(away model.AlarmRecord) {
 func (b *Logbook) Alarms(raised []model.Alarm, now time.Time, costs ...Cost) {
 	for i := range raised {
 		e := b.episode(raised[i].Name)
+		if e != nil && now.Sub(e.Since) >= linger && e.movedOn(raised[i]) {
+			costs, e = append(b.endEarly(e), costs...), nil
+		}
 		if e == nil {
 			e = &episode{Alarm: model.Alarm{Name: raised[i].Name, Since: now.UTC()}}
 			b.head.Current = append(b.head.Current, e)
@@ -103,7 +110,7 @@ func (b *Logbook) Alarms(raised []model.Alarm, now time.Time, costs ...Cost) {
 		if e.follow(raised[i]) {
 			e.AcknowledgedBy, b.changed = "", true
 		}
-		e.Seen = now.UTC()
+		e.Seen, e.afterwards = now.UTC(), nil
 	}
 	for _, c := range slices.Clone(b.early) {
 		if c.unwatched && now.Sub(c.at) > lead {
@@ -138,6 +145,26 @@ func (b *Logbook) Alarms(raised []model.Alarm, now time.Time, costs ...Cost) {
 		}
 		return over
 	})
+}
+
+// movedOn reports whether an alarm names a board that its episode has not, and no longer names one that it has. One record
+// could then give neither board's own time and loss.
+func (e *episode) movedOn(a model.Alarm) bool {
+	hasOtherBoard := func(parties, than []model.Party) bool {
+		return slices.ContainsFunc(parties, func(p model.Party) bool { return p.Kind == model.PartyBoard && !slices.Contains(than, p) })
+	}
+	return len(e.Parties) < mostParties && hasOtherBoard(e.Parties, a.Parties) && hasOtherBoard(a.Parties, e.Parties)
+}
+
+// endEarly ends an episode when it was last seen, and returns the costs that came later.
+func (b *Logbook) endEarly(e *episode) []Cost {
+	for _, c := range e.afterwards {
+		Cost{Lost: -c.Lost, Unexamined: -c.Unexamined, Masked: -c.Masked}.addTo(&e.Alarm)
+	}
+	e.Raised = false
+	b.ended.add(e.record())
+	b.head.Current = slices.DeleteFunc(b.head.Current, func(other *episode) bool { return other == e })
+	return e.afterwards
 }
 
 func (b *Logbook) episode(name string) *episode {

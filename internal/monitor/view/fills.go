@@ -67,7 +67,7 @@ func FillOf(f model.FillRecord) Fill {
 		row.Recorded = "at most " + row.Recorded
 		row.Basis += "; " + Counted(f.PartlyBuilt, "rejected event was", "rejected events were") + " checked on only some boards"
 	}
-	if f.Recorded < 1 || f.Any() {
+	if row.Basis += flaggedBlocks(f.FlaggedBlocks); f.Recorded < 1 || f.Any() || f.FlaggedBlocks > 0 {
 		row.Tone = Warning
 	}
 	return row
@@ -90,4 +90,12 @@ func aboutUnless(exact bool) string {
 		return ""
 	}
 	return "about "
+}
+
+// flaggedBlocks is a clause that counts the blocks with bad boards, or nothing.
+func flaggedBlocks(blocks uint64) string {
+	if blocks == 0 {
+		return ""
+	}
+	return "; " + Counted(blocks, "block is", "blocks are") + " flagged for bad boards"
 }

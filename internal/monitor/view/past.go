@@ -115,13 +115,15 @@ func runEntry(p model.Past, r model.RunInfo) Entry {
 	if r.Damaged > 0 {
 		e.Text += "; " + Counted(r.Damaged, "damaged block", "damaged blocks")
 	}
+	flagged := r.FlaggedBlocks()
+	e.Text += flaggedBlocks(flagged)
 	switch {
 	case r.Lost:
 		e.Text = "A recovery has gone on without its records, so its counts are not known"
 	case r.Late:
 		e.Text = fmt.Sprintf("Control opened this run by itself, for events of fill %d that turned up after the stop. It has %s", r.Fill, e.Text)
 	}
-	if e.Loss = lost.Any() || lost.Masked > 0 || len(lost.LinesOff) > 0 || r.CutShortNs > 0 || r.Damaged > 0 || r.Lost; e.Loss {
+	if e.Loss = lost.Any() || lost.Masked > 0 || len(lost.LinesOff) > 0 || r.CutShortNs > 0 || r.Damaged+flagged > 0 || r.Lost; e.Loss {
 		e.Tone = Warning
 	}
 	return e

@@ -43,6 +43,8 @@ type View struct {
 	Transfers *Transfers `json:"transfers,omitempty"`
 	// Running is the run that takes beam, or 0.
 	Running ids.Run `json:"running"`
+	// Stopping means that its stop has been ordered.
+	Stopping bool `json:"stopping,omitempty"`
 	// Missing names the nodes that are down, if a run can start without them.
 	Missing string `json:"missing,omitempty"`
 	// Masses is the dimuon mass spectrum of saved events, in MeV.
@@ -93,7 +95,7 @@ func Of(s model.Status) View {
 		if !r.Ended {
 			v.Running = r.Number
 		}
-		if stopping(s) {
+		if v.Stopping = stopping(s); v.Stopping {
 			v.Run += ", stopping"
 		}
 	}

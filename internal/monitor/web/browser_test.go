@@ -111,6 +111,11 @@ func TestAnOperatorWorksByKeyboardAlone(t *testing.T) {
 	b.Do(chromedp.Focus(chromedp.CSS("#stop")))
 	press(confirm, "stop 7")
 
+	stopping := production()
+	stopping.Run.Stop = true
+	l.Store(&stopping)
+	b.Await("stopping", has("#next:disabled", 1), has("#stop:enabled", 1))
+
 	ended := production()
 	ended.Run.Ended = true
 	l.Store(&ended)
@@ -140,4 +145,16 @@ func TestStartSendsTheMenuThatItsQuestionNames(t *testing.T) {
 	if got := <-l.orders; !strings.HasPrefix(got, "start new ") {
 		t.Errorf("control was told %q", got)
 	}
+}
+
+func TestTheHistoryShowsAUsersNoteAsTyped(t *testing.T) {
+	t.Parallel()
+	url, _ := startOwn(t, newLeader(production()), credentials.Reader)
+	b := browser.Open(t, url)
+	b.Await("past", says("log", "Run 7"))
+	b.Text(`import("./history.js").then(({drawHistory}) => {
+		drawHistory({from: 0, to: 9, log: [{kind: "change", from: 1, to: 1, title: "flag", text: "see \x60elog\x60 7", tone: "idle"}]});
+		window.drawn = document.getElementById("log").textContent;
+	})`)
+	b.Await("note", "window.drawn?.includes('see `elog` 7')")
 }

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"k8s.io/utils/lru"
@@ -23,6 +24,12 @@ const (
 
 // notInNames matches the characters that no histogram's name has, which include all those with a meaning in a pattern.
 var notInNames = regexp.MustCompile(`[^\w.~-]`)
+
+var letters = regexp.MustCompile(`[A-Za-z]`)
+
+func inEitherCase(letter string) string {
+	return "[" + strings.ToLower(letter) + strings.ToUpper(letter) + "]"
+}
 
 // histogramChoice is the state of the panel's controls.
 type histogramChoice struct {
@@ -45,7 +52,7 @@ func histogramsHandler(ctx context.Context, control Control) http.Handler {
 			number, _ := strconv.ParseUint(r.FormValue(key), 10, 32) // anything else means the default
 			return ids.Run(number)
 		}
-		find := notInNames.ReplaceAllString(r.FormValue("find"), " ")
+		find := notInNames.ReplaceAllString(strings.TrimSpace(r.FormValue("find")), " ")
 		choice := histogramChoice{run("run"), run("reference"), find[:min(len(find), 100)], r.FormValue("recent") != ""}
 		handler, known := handlers.Get(choice)
 		if !known {
@@ -58,7 +65,7 @@ func histogramsHandler(ctx context.Context, control Control) http.Handler {
 }
 
 func (c histogramChoice) query() userapi.HistogramQuery {
-	q := userapi.HistogramQuery{Run: c.run, Names: []string{"*" + c.find + "*"}, Limit: histogramsShown, Compare: true, Reference: c.reference}
+	q := userapi.HistogramQuery{Run: c.run, Names: []string{"*" + letters.ReplaceAllStringFunc(c.find, inEitherCase) + "*"}, Limit: histogramsShown, Compare: true, Reference: c.reference}
 	if c.recent {
 		q.Recent = time.Minute
 	}

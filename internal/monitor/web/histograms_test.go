@@ -35,7 +35,7 @@ func (l *leader) Histograms(_ context.Context, q userapi.HistogramQuery) (model.
 			found.Histograms, found.Matching = append(found.Histograms, h), found.Matching+100
 		}
 	}
-	if q.Names[0] == "*occupancy*" {
+	if asked, _ := path.Match(q.Names[0], "occupancy"); asked && q.Names[0] != "**" && len(found.Histograms) == 0 {
 		large := histogram.Spec{Name: "occupancy", Axes: []histogram.Axis{{Bins: 480, High: 480}, {Bins: 200, High: 200}}}
 		cells := make([]uint64, large.Cells())
 		found.Histograms = []model.Histogram{{Spec: large, Events: 1, Cells: cells, Reference: &model.ReferenceHistogram{Run: reference, Events: 1, Cells: cells}}}
@@ -76,4 +76,18 @@ func TestHistogramsInABrowser(t *testing.T) {
 	b.Await("histograms-chosen", has("#histograms figure", 1), says("histograms", "in 9 events"), says("histograms", "The line is run 5"))
 	b.Do(chromedp.SendKeys(chromedp.CSS("#histogram-find"), "["))
 	b.Await("histograms-none", has("#histograms figure", 0), says("more-histograms", "No histogram has that"))
+}
+
+func TestAHistogramIsFoundAsTypedAndItsBinsCanBeRead(t *testing.T) {
+	t.Parallel()
+	url, _ := startOwn(t, newLeader(production()), credentials.Reader)
+	b := browser.Open(t, url)
+	b.Await("all", has("#histograms figure", 2))
+	b.Do(chromedp.SendKeys(chromedp.CSS("#histogram-reference"), kb.End), chromedp.SendKeys(chromedp.CSS("#histogram-find"), "BOARD "))
+	b.Await("found", has("#histograms figure", 1), says("histograms", "control has no counts of it from run 5"))
+	b.Await("read", `(() => {
+		const map = document.querySelector("#histograms canvas"), box = map.getBoundingClientRect();
+		map.dispatchEvent(new MouseEvent("mousemove", {clientX: box.left + box.width / 4, clientY: box.top + box.height / 2}));
+		return map.title === "board 0 to 1, adc 0 to 9: 5";
+	})()`)
 }

@@ -23,6 +23,8 @@ type FillRecord struct {
 	// PartlyBuilt counts the events of closed blocks that were rejected after only some boards had been fetched. Their
 	// other boards were never checked, so if there are any such events, Recorded is an upper bound.
 	PartlyBuilt uint64 `json:"partly_built,omitempty"`
+	// FlaggedBlocks counts the blocks in which some board is flagged as bad. Their events count as recorded.
+	FlaggedBlocks uint64 `json:"flagged_blocks,omitempty"`
 	// Uncounted estimates the further events that a silent readout has cost, and whose cause is not known yet. It
 	// includes the collisions before the stop that no feeder has reported, and those under a mask that are still to be built.
 	Uncounted uint64 `json:"uncounted,omitempty"`
@@ -49,6 +51,7 @@ func RecordsOfFills(runs []RunInfo, following map[ids.Run]Losses) (fills []FillR
 		f := &fills[len(fills)-1]
 		f.Runs, f.Losses = append(f.Runs, r.Number), f.Plus(lost)
 		f.PartlyBuilt += r.Totals.PartlyBuilt
+		f.FlaggedBlocks += r.FlaggedBlocks()
 		f.Exact = f.Exact && r.Drained && r.Totals.bySetting()
 		f.Extend(r.IDs.Len(), 0)
 		if unheard := UnheardEvents(runs, r); unheard > 0 {
@@ -141,4 +144,13 @@ func (t Totals) Losses() Losses {
 		}
 	}
 	return l
+}
+
+// FlaggedBlocks counts the run's blocks so far in which some board is flagged as bad.
+func (r *RunInfo) FlaggedBlocks() uint64 {
+	var flagged ids.Set
+	for _, flag := range r.Flags.Bad {
+		flagged.AddSet(flag.Blocks)
+	}
+	return flagged.Within(ids.Range{End: r.Blocks}).Len()
 }

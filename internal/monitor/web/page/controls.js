@@ -103,14 +103,15 @@ function drawMenus(list) {
 }
 
 /**
- * @param {{running: number, missing?: string} | null} view null while the page is stale
+ * @param {{running: number, stopping?: boolean, missing?: string} | null} view null while the page is stale
  * @returns {void}
  */
 export function followRun(view) {
   [running, missing] = [view?.running ?? 0, view?.missing ?? ""];
   byId("actions").toggleAttribute("disabled", view === null);
   byId("start").toggleAttribute("disabled", running !== 0);
-  for (const id of ["stop", "next"]) byId(id).toggleAttribute("disabled", running === 0);
+  byId("stop").toggleAttribute("disabled", running === 0);
+  byId("next").toggleAttribute("disabled", running === 0 || view?.stopping === true);
 }
 
 /**

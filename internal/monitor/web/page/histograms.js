@@ -5,7 +5,7 @@ import { Feed } from "./feed.js";
 
 /** @typedef {{column: string, scale?: number, bins: number, low: number, high: number, uneven?: number[]}} Axis */
 /** @typedef {{events: number, cells: number[]}} Counts Each axis has a cell for underflow before its bins, and one for overflow after them. */
-/** @typedef {Counts & {spec: {name: string, axes: Axis[]}, eligible?: number, reference?: Counts & {run: number}}} Histogram */
+/** @typedef {Counts & {spec: {name: string, axes: Axis[], reference?: number}, eligible?: number, reference?: Counts & {run: number}}} Histogram */
 /** @typedef {{run: number, histograms: Histogram[], titles: string[], matching: number, kept: number[]}} Found */
 
 const frame = { width: 400, height: 190, left: 46, right: 384, top: 8, bottom: 152 };
@@ -93,7 +93,9 @@ function figureOf(h, title) {
   const among = h.eligible && h.eligible > h.events ? ` of ${whole(h.eligible)}` : "";
   const counted = `${whole(entries)} entries in ${whole(h.events)}${among} events${outside ? `, ${whole(outside)} outside the bins` : ""}.`;
   const flat = h.spec.axes.length === 1;
-  const compared = h.reference ? `${flat ? "The line" : "The right one"} is run ${h.reference.run}, scaled to as many events.` : "No reference.";
+  const wanted = field("histogram-reference").value || h.spec.reference;
+  const none = wanted ? `No reference, since control has no counts of it from run ${wanted}.` : "No reference.";
+  const compared = h.reference ? `${flat ? "The line" : "The right one"} is run ${h.reference.run}, scaled to as many events.` : none;
   const picture = flat ? outlines(h.spec.axes[0], series, title) : maps(h.spec.axes, series, title);
   const figure = html("figure", !flat && h.spec.axes[0].bins > narrowMap ? "many-bins" : "", html("h3", "", html("b", "", h.spec.name), ` ${title}`), picture, html("figcaption", "quiet", `${counted} ${compared}`));
   figure.dataset.key = h.spec.name;
@@ -140,8 +142,8 @@ function outlines(axis, series, title) {
 function maps([x, y], series, title) {
   const canvases = series.map(() => Object.assign(document.createElement("canvas"), { width: x.bins, height: y.bins, role: "img", ariaLabel: `Map of ${title}` }));
   /** @type {(axis: Axis) => string} */
-  const range = (axis) => `${labelOf(axis)} from ${edgeOf(axis, 0)} to ${edgeOf(axis, axis.bins)}`;
-  const key = `Across: ${range(x)}. Up: ${range(y)}. The brightest bin has ${brief(greatest(series.map(greatest)))}.`;
+  const range = (axis) => `${labelOf(axis)} from ${edgeOf(axis, 0)} to ${edgeOf(axis, axis.bins)}${axis.uneven ? `, in uneven bins, with ${edgeOf(axis, axis.bins >> 1)} in the middle` : ""}`;
+  const key = `Across: ${range(x)}. Up: ${range(y)}. The brightest bin has ${brief(greatest(series.map(greatest)))}. Point at a bin to read it.`;
   return html("div", "", html("div", "canvases", ...canvases), html("p", "quiet", key));
 }
 
@@ -162,9 +164,28 @@ function paintMaps(h, canvases) {
       if (count > 0) image.data.set([25 + 230 * level ** 2, 55 + 190 * level, 120 + 60 * level, 255], 4 * pixel);
     });
     canvases[i]?.getContext("2d")?.putImageData(image, 0, 0);
+    if (canvases[i]) canvases[i].onmousemove = (event) => describeBin(event, h.spec.axes, counts);
     // A canvas that is shrunk loses whole rows and columns, such as that of a dead board.
     Object.assign(canvases[i]?.style ?? {}, { minWidth: `${x.bins}px`, minHeight: `${y.bins}px` });
   });
+}
+
+/**
+ * Gives a map the edges and the count of the bin under the pointer, as its tip.
+ * @param {MouseEvent} event
+ * @param {Axis[]} axes
+ * @param {number[]} counts
+ * @returns {void}
+ */
+function describeBin({ currentTarget, clientX, clientY }, [x, y], counts) {
+  const canvas = /** @type {HTMLCanvasElement} */ (currentTarget);
+  const { left, bottom, width, height } = canvas.getBoundingClientRect();
+  /** @type {(axis: Axis, share: number) => number} */
+  const binAt = (axis, share) => Math.max(0, Math.min(axis.bins - 1, Math.floor(share * axis.bins)));
+  /** @type {(axis: Axis, bin: number) => string} */
+  const edges = (axis, bin) => `${labelOf(axis)} ${edgeOf(axis, bin)} to ${edgeOf(axis, bin + 1)}`;
+  const [across, up] = [binAt(x, (clientX - left) / width), binAt(y, (bottom - clientY) / height)];
+  canvas.title = `${edges(x, across)}, ${edges(y, up)}: ${whole(Math.round(counts[across * y.bins + up]))}`;
 }
 
 for (const key of choosers) byId(`histogram-${key}`).oninput = () => feed.refresh();

@@ -26,7 +26,9 @@ export function drawHistory(past) {
   show(byId("log-count"), [kind || words ? `${log.length.toLocaleString("en")} of ${past.log.length.toLocaleString("en")} entries` : ""]);
   show(byId("period"), [`and trends, from ${dated(past.from)} to ${dated(past.to)}`]);
   show(byId("timeline"), lanes.flatMap(([ofLane, label]) => [html("span", "quiet", label), lane({ ...past, log }, ofLane)]));
-  show(byId("log"), log.map((e) => html("li", e.tone, html("time", "quiet", dated(e.from)), html("b", "", e.title), html("span", "", ...withCode(e.text)))));
+  /** @type {(e: Entry) => Array<Node|string>} A change may quote what a user has typed. */
+  const textOf = (e) => (e.kind === "change" ? [e.text] : withCode(e.text));
+  show(byId("log"), log.map((e) => html("li", e.tone, html("time", "quiet", dated(e.from)), html("b", "", e.title), html("span", "", ...textOf(e)))));
 }
 
 /**

@@ -8,7 +8,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/boardwatch"
@@ -48,7 +47,7 @@ func (r *sizesRig) history() string {
 }
 
 // The last window that shows a fault has some of the sound data that followed it.
-func TestOpenBugTheHistoryUnderstatesAFaultThatHasEnded(t *testing.T) {
+func TestTheHistoryGivesAFaultAtItsWorst(t *testing.T) {
 	const worst = "bytes at 50%"
 	r := newSizesRig(t)
 	r.less[7] = 100
@@ -60,10 +59,12 @@ func TestOpenBugTheHistoryUnderstatesAFaultThatHasEnded(t *testing.T) {
 	if r.recorded(boardChanged, "At its worst", "board 7").Ended.IsZero() {
 		t.Fatal("the alarm has not ended")
 	}
-	openbug.Expect(t, !strings.Contains(r.history(), worst), "the history gives an alarm's last figure as its worst")
+	if !strings.Contains(r.history(), worst) {
+		t.Errorf("the history says: %s", r.history())
+	}
 }
 
-func TestOpenBugTheHistoryDatesASecondBoardsFaultByTheFirst(t *testing.T) {
+func TestTheHistoryDatesEachBoardsFault(t *testing.T) {
 	datesBoard7 := func(afterBoard3 bool) bool {
 		r := newSizesRig(t)
 		if afterBoard3 {
@@ -86,10 +87,12 @@ func TestOpenBugTheHistoryDatesASecondBoardsFaultByTheFirst(t *testing.T) {
 	if !datesBoard7(false) {
 		t.Fatal("a lone fault is not dated")
 	}
-	openbug.Expect(t, !datesBoard7(true), "the history dates the faults of several boards by the first")
+	if !datesBoard7(true) {
+		t.Error("a second board's fault is dated by the first")
+	}
 }
 
-func TestOpenBugTheHistoryShowsARunOfStuckBoardsAsClean(t *testing.T) {
+func TestARunOfStuckBoardsStandsOut(t *testing.T) {
 	r := newRig(t)
 	r.nextRun()
 	r.pass(5, nil)
@@ -105,5 +108,21 @@ func TestOpenBugTheHistoryShowsARunOfStuckBoardsAsClean(t *testing.T) {
 	stuck := func(run *model.RunInfo) {
 		run.Flags.Bad = []model.BoardFlag{{Boards: parcel.SetOf(7), Blocks: ids.Of(ids.Range{End: run.Blocks}), Cause: model.StuckBoard}}
 	}
-	openbug.Expect(t, !standsOut(stuck), "a run whose every block is flagged for a stuck board has a green row, and is not among the losses")
+	if !standsOut(stuck) {
+		t.Error("a run whose every block is flagged has a green row, and is not among the losses")
+	}
+	run := r.runs[0]
+	stuck(&run)
+	if row := view.FillOf(model.RecordsOfFills([]model.RunInfo{run}, nil)[0]); row.Tone == view.Good || !strings.Contains(row.Basis, "flagged") {
+		t.Errorf("its fill's row is %+v", row)
+	}
+}
+
+func TestEveryDestinationThatIsBehindIsNamed(t *testing.T) {
+	r := newRig(t)
+	r.ledger.Status.Transfer = &model.TransferStatus{AlarmAfterS: 60, Destinations: []model.DestinationStatus{{URL: "/tape", BehindS: 70}, {URL: "/cloud", BehindS: 90}, {URL: "/near"}}}
+	r.pass(15, nil)
+	if record := r.recorded("transfer_behind", "/tape", "/cloud"); strings.Contains(record.Message, "/near") {
+		t.Errorf("the alarm says: %s", record.Message)
+	}
 }
