@@ -77,7 +77,7 @@ func Run(ctx context.Context, env node.Env) error {
 		return stagetwo.Run(ctx, stagetwo.Config{
 			Node: env.Node, Control: afterOrders{env.Control, ordered.Done()}, Stores: stores, Workers: workers, Metrics: env.Metrics, AwaitTurn: beamFirst.await,
 			Boards: env.Site.Boards(), Engines: engines, StageOne: b, BufferShort: beamFirst.bufferShort, Rechecker: b.Rechecker,
-			Histograms: histograms, Dir: env.Dir,
+			Histograms: histograms, Dir: env.Dir, SiteVersion: env.SiteVersion,
 		})
 	})
 	group.Go(func() error {

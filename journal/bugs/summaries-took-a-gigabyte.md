@@ -14,5 +14,3 @@
 **Tests.** `TestAHotStreamIsJudgedInBoundedMemory` has a case of large summaries, and its limit fell from 80 to 32 MiB. `TestAPipelineHoldsNoSummaryThatItsCallerKeeps` covers the pipeline. On three cores the tester's script showed a rise of 307 MiB before the fix, and of 76 to 105 MiB in three runs after it. That includes the collector's slack, the stores' buffers and two tasks.
 
 **Cost.** A task whose events average over 256 KB reads up to 16 MiB in vain for each halving of its window, which happens at most six times unless the sizes change. Summaries go to the node's disk from 16 MiB on, in place of 32.
-
-**A dead board.** The same row of the list of bugs said that a dead board's summaries can fill the stores. That came from [a trial](../checks/summaries.md) which is older than [the cure](../keeping-summaries.md#two-costs-that-had-no-bound). A fill with a silent board in its last four blocks had archives of 51 to 107 KB there, and of 85 to 109 KB before.

@@ -216,7 +216,7 @@ func (j *judging) decide() (decided []parcel.Sheet, err error) {
 			v.Outcome = crossCheck(j.menus[i], parked.Outcome, v.Outcome, j.task.Suspects)
 			return v
 		}
-		if s, err = decide(s, checked); err != nil {
+		if s, err = decide(s, j.siteVersion(), checked); err != nil {
 			return nil, err
 		}
 		decided = append(decided, s.WithSamples(func(id uint64) int { return of(id).Bytes }))

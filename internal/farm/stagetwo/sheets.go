@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // This file says what a task makes of its sheets. It does no I/O.
@@ -73,7 +74,7 @@ func shadowed(sheets []parcel.Sheet, lost map[ids.Fill]ids.Set) map[nodeapi.Even
 
 // decide returns the sheet with each undecided verdict replaced by the one that judged gives. That must be final,
 // unless the event is or becomes Suspect. Only suspects and saved, summarised or quarantined events stay held.
-func decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet, error) {
+func decide(s parcel.Sheet, version siteversion.Version, judged func(id uint64) parcel.Verdict) (parcel.Sheet, error) {
 	out := s
 	out.Verdicts = nil
 	for _, before := range s.Verdicts {
@@ -93,6 +94,9 @@ func decide(s parcel.Sheet, judged func(id uint64) parcel.Verdict) (parcel.Sheet
 			v.Late = before.Reason != parcel.Parked && v.Reason != parcel.Debug
 			if len(before.Boards) > 0 {
 				v.Boards = before.Boards
+			}
+			if version >= siteversion.Fourth {
+				v.ExcuseKeptTables()
 			}
 			if v.Reason.Final() {
 				v.Finish()

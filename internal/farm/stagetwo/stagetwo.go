@@ -27,6 +27,7 @@ import (
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
@@ -72,6 +73,8 @@ type Config struct {
 	Dir string
 	// Boards is the number in the site's detector.
 	Boards int
+	// SiteVersion gives the site's. If it is nil, that is the newest.
+	SiteVersion func() siteversion.Version
 	// Engines supplies the releases.
 	Engines *engine.Host
 	// StageOne sets up the menus that control asks about too, before the node says that it can run them.
@@ -85,6 +88,13 @@ type Config struct {
 	Rechecker *judge.Rechecker
 	// Histograms is as in [judge.PoolConfig].
 	Histograms *judge.Histograms
+}
+
+func (c *Config) siteVersion() siteversion.Version {
+	if c.SiteVersion == nil {
+		return siteversion.Spoken().Newest
+	}
+	return c.SiteVersion()
 }
 
 // Menus gives a node the menus that it can run, and lists those that it cannot.

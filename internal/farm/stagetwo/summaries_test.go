@@ -16,6 +16,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 var (
@@ -69,6 +70,44 @@ func TestEventsAreCutDownOnceAndThenCopied(t *testing.T) {
 				t.Errorf("the block counts %+v", c)
 			}
 		})
+	}
+}
+
+func TestAKeptTableThatFailsWithoutABoardQuarantinesNoWholeEvent(t *testing.T) {
+	const text = `name: needy
+streams: {extra: {priority: protected, keep: {tables: toy_fragile}}, physics: {priority: protected}}
+lines: [{name: every, stream: %s, sample: 1}]`
+	lacking, line := toy{Fault: menutest.Exhaust, InFragile: true}.View(1, 0).Fragment(1), parcel.SetOf(0)
+	for streams, cutDown := range map[string]bool{"extra": true, "[extra, physics]": false} {
+		t.Run(streams, func(t *testing.T) {
+			n := start(t)
+			n.menu = menutest.Parse(t, fmt.Sprintf(text, streams))
+			built := n.built(1, 0, span(0, 0), parcel.Parked, nil)
+			built.Sheet.Add(parcel.Verdict{Range: ids.One(0), Outcome: parcel.Outcome{Reason: parcel.Parked}, Boards: []uint16{0}, Held: true})
+			built.Events = []parcel.Stored{{Data: lacking}}
+			commit := do[nodeapi.Commit](n, toJudge(n.put(built)))
+			want, data := parcel.Outcome{Reason: parcel.Incomplete, Passed: line, Fired: line, Failed: line, Streams: n.menu.StreamsOf(line)}, lacking
+			if cutDown {
+				want.Summaries, data = want.Streams, []byte{}
+			}
+			n.read(commit).expect(1, 0, want, false, data)
+			if all := n.summaries(commit); (len(all) == 1 && all[0].Tables[0].Failed) != cutDown {
+				t.Errorf("quarantine has the summaries %+v", all)
+			}
+		})
+	}
+}
+
+func TestBeforeSiteVersionFourQuarantineKeepsAnEventWholeIfItsTableFails(t *testing.T) {
+	var parked parcel.Sheet
+	parked.Add(parcel.Verdict{Range: ids.One(0), Outcome: parcel.Outcome{Reason: parcel.Parked}, Boards: []uint16{1}, Held: true})
+	failed := summarised
+	failed.Reason, failed.Failed = parcel.Debug, failed.Fired
+	for version, cutDown := range map[siteversion.Version]bool{siteversion.Third: false, siteversion.Fourth: true} {
+		s, err := decide(parked, version, func(uint64) parcel.Verdict { return parcel.Verdict{Outcome: failed} })
+		if v, _ := s.Find(0); err != nil || !v.Held || v.CutDown() != cutDown {
+			t.Errorf("at site version %d the verdict is %+v: %v", version, v, err)
+		}
 	}
 }
 

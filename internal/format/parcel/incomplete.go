@@ -37,7 +37,7 @@ func (s *Sheet) Boards(stored Stored) (boards int) {
 
 // Finish turns the menu's final outcome for an event into the verdict that is recorded. An event that lacks boards
 // becomes Incomplete, and goes to quarantine if the menu would have saved or summarised it. Quarantine keeps it
-// whole in the first case, and its summary in the second, so a dead board never makes the stores fill faster.
+// whole in the first case, and its summary in the second, so a dead board makes no stream fill the stores faster.
 func (v *Verdict) Finish() {
 	if v.Held = v.Reason.Decision() == DecisionSaved || v.Reason == Summarised; len(v.Boards) == 0 {
 		return
@@ -48,6 +48,20 @@ func (v *Verdict) Finish() {
 	if v.Reason = Incomplete; !v.Held {
 		v.Streams, v.Unexamined = "", v.Unexamined.Union(v.Streams) // a prescale kept it from their second stage
 	}
+}
+
+// ExcuseKeptTables comes before Finish, from site version 4 on. It leaves an event that lacks boards to its summary, if
+// only the failure of a kept table would have it saved. A table that needs a dead board fails on every event of its streams.
+func (v *Verdict) ExcuseKeptTables() {
+	if len(v.Boards) > 0 && v.Reason == Debug && v.Streams.Empty() && !v.Summaries.Empty() && v.OnlyKeptTablesFailed() && !v.TimedOut {
+		v.Reason = Summarised
+	}
+}
+
+// OnlyKeptTablesFailed reports whether every line has judged the event. Those that count as failed have fired, and lack
+// only a table that their streams keep.
+func (o Outcome) OnlyKeptTablesFailed() bool {
+	return !o.Failed.Empty() && o.Failed.Minus(o.Fired).Empty() && !o.Disputed
 }
 
 // CutDown reports whether only a summary of the event is kept, be it for its streams or in quarantine.

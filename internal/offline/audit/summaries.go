@@ -48,7 +48,7 @@ func (b *shareAudit) checkRouting(v *parcel.Verdict) {
 func (b *shareAudit) checkQuarantined(v *parcel.Verdict) {
 	fired, inBlock := v.Fired.Intersect(b.menu.AllLines()), v.Clip(b.block.Range())
 	for id := inBlock.First; id < inBlock.End && hasSummary(v); id++ {
-		if whole, summaries := b.menu.Route(fired, b.block.Fill, id); !whole.Empty() || !v.Failed.Empty() || summaries != v.Summaries {
+		if whole, summaries := b.menu.Route(fired, b.block.Fill, id); !whole.Empty() || !v.Failed.Empty() && !v.OnlyKeptTablesFailed() || summaries != v.Summaries {
 			b.violate("quarantine has only a summary of event %d, for streams %v, which is not what its lines keep", id, b.menu.StreamNames(v.Summaries))
 		}
 	}
@@ -76,12 +76,13 @@ func (b *blockAudit) checkSummary(store string, stored parcel.Stored, e *event.E
 	return false
 }
 
-// hasTables reports whether a summary has its streams' tables. Only in debug may one have failed, and only a disputed
-// event may have more.
+// hasTables reports whether a summary has its streams' tables. Only in debug or quarantine may one have failed, and only
+// a disputed event may have more.
 func hasTables(s *summary.Summary, v *parcel.Verdict, m *menu.Menu) bool {
 	var has parcel.Set
+	mayFail := v.Reason == parcel.Debug || v.Reason == parcel.Incomplete && v.OnlyKeptTablesFailed()
 	for _, t := range s.Tables {
-		if t.Number >= len(m.KeptTables) || t.Width != len(m.KeptTables[t.Number].Columns) || t.Failed && v.Reason != parcel.Debug {
+		if t.Number >= len(m.KeptTables) || t.Width != len(m.KeptTables[t.Number].Columns) || t.Failed && !mayFail {
 			return false
 		}
 		has = has.Union(parcel.SetOf(t.Number))

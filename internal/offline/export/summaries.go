@@ -198,7 +198,7 @@ const leftOut = "this table was not kept for the event"
 // foundIn copies a table's values to the spare part of memory, which it replaces if that is too small.
 func foundIn(t *summary.Table, memory *[]byte) found {
 	if t.Failed {
-		return found{failure: "stage two could not keep the table, so the event is saved whole in debug"}
+		return found{failure: "stage two could not keep the table, so the event is saved whole in debug unless it is incomplete"}
 	}
 	if cap(*memory) < len(t.Values) {
 		*memory = make([]byte, 0, max(len(t.Values), pieceBytes))

@@ -247,6 +247,9 @@ func asRecorded(v, recorded parcel.Verdict, m *menu.Menu) parcel.Verdict {
 	if v.Partly = recorded.Partly; v.Partly && len(recorded.Boards) == 0 {
 		v.Boards = nil // its lines needed none of those that it lacks
 	}
+	if recorded.CutDown() { // before site version 4 such an event stayed whole
+		v.ExcuseKeptTables()
+	}
 	v.Finish()
 	// The programs that stored menus under the first rules did not judge incomplete events.
 	if unjudged := (parcel.Outcome{Reason: parcel.Incomplete}); m.Rules == 1 && recorded.Outcome == unjudged && v.Reason == parcel.Incomplete {
