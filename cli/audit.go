@@ -17,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/signalsums"
 )
 
 func init() { commands = append(commands, newAuditCommand) }
@@ -99,7 +100,7 @@ func scenarioOf(s *site.Site, run model.RunInfo, path string) (_ *scenario.Scena
 		sc, err = scenario.Load(kept)
 	}
 	sc.Rate, sc.Beam = run.Rate, run.Beam
-	if sums := scenario.SignalSumsIn(run.Scenario); len(sums) > 0 {
+	if sums := signalsums.In(run.Scenario); len(sums) > 0 {
 		sc.SignalSums = sums
 	}
 	return &sc, err

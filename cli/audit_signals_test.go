@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/signalsums"
 )
 
 func TestTheAuditComparesARunOnlyWithTheSignalFileThatItPlayed(t *testing.T) {
@@ -23,7 +24,7 @@ func TestTheAuditComparesARunOnlyWithTheSignalFileThatItPlayed(t *testing.T) {
 	sc.Signal = []string{write("muons.csv", "played")}
 	var run model.RunInfo
 	var err error
-	if run.Scenario, err = scenario.PinText(sc.Text()); err != nil {
+	if run.Scenario, err = signalsums.AddTo(sc.Text()); err != nil {
 		t.Fatal(err)
 	}
 	check := func(path string, compares bool) {

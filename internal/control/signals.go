@@ -4,7 +4,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
-	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/signalsums"
 	"valmont.example/kestrel/internal/siteversion"
 )
 
@@ -14,7 +14,7 @@ func pinScenario(request userapi.StartRun) func(*ledger.Ledger, *userapi.StartRu
 	pinned := request.Scenario
 	var err error
 	if !request.Next {
-		pinned, err = scenario.PinText(pinned)
+		pinned, err = signalsums.AddTo(pinned)
 	}
 	return func(lg *ledger.Ledger, request *userapi.StartRun) error {
 		if lg.SiteVersion() < siteversion.Fourth {

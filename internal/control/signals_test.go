@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/signalsums"
 )
 
 func TestARunRecordsTheSignalFilesThatItStartsWith(t *testing.T) {
@@ -29,7 +30,7 @@ func TestARunRecordsTheSignalFilesThatItStartsWith(t *testing.T) {
 	}
 	c.startRun()
 	recorded := must(c.operator.Runs(t.Context()))[0].Scenario
-	if sums := scenario.SignalSumsIn(recorded); !slices.Equal(sums, []string{fmt.Sprintf("%x", sha256.Sum256(text))}) {
+	if sums := signalsums.In(recorded); !slices.Equal(sums, []string{fmt.Sprintf("%x", sha256.Sum256(text))}) {
 		t.Errorf("the run records the checksums %v in\n%s", sums, recorded)
 	}
 }

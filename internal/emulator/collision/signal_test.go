@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/signalsums"
 )
 
 // withSignals has a file for each list of weights. The nth collision of all is a muon with a pT of 10+n GeV.
@@ -87,7 +88,7 @@ func TestARunsScenarioRefusesAReplacedSignalFile(t *testing.T) {
 	if err := os.Rename(withSignals(t, []float64{1, 1}).Signal[0], played.Signal[0]); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := NewLibrary(played, 0, 1); !errors.Is(err, scenario.ErrOtherSignal) {
+	if _, err := NewLibrary(played, 0, 1); !errors.Is(err, signalsums.ErrOther) {
 		t.Errorf("another file gives %v", err)
 	}
 }

@@ -15,7 +15,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/timing"
-	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/signalsums"
 )
 
 const (
@@ -107,7 +107,7 @@ func (g *generator) generate(ctx context.Context, fed *feeder.Run) error {
 	}
 	r := &run{Run: fed, schedule: beam.NewSchedule(settings.Rate, settings.Beam), every: roundEvery(fed.MarkEvery, settings.Rate)}
 	r.missedNs = fed.Now() - int64(time.Since(g.began))
-	if err := g.loadSignals(scenario.SignalSumsIn(settings.Scenario)); err != nil {
+	if err := g.loadSignals(signalsums.In(settings.Scenario)); err != nil {
 		slog.Error("these boards send no event in this run, since they would show other collisions than the rest", "run", fed.Number, "error", err)
 		r.missedNs = math.MaxInt64
 	}

@@ -22,7 +22,7 @@ import (
 	"valmont.example/kestrel/internal/proto/rpc"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
-	"valmont.example/kestrel/internal/site/scenario"
+	"valmont.example/kestrel/internal/site/signalsums"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/util/pace"
 	"valmont.example/kestrel/internal/util/telemetry"
@@ -240,7 +240,7 @@ func (a *agent) audit(ctx context.Context, q question) (*audit.Result, error) {
 		return nil, err
 	}
 	sc := a.Layout.Scenario
-	sc.SignalSums = scenario.SignalSumsIn(a.run.Scenario)
+	sc.SignalSums = signalsums.In(a.run.Scenario)
 	source, err := beam.NewSource(sc, 0, sc.Detector.Boards)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package trial
 
 import (
+	"errors"
 	"math"
 	"os"
 	"path/filepath"
@@ -45,14 +46,13 @@ func writeStream(t *testing.T, m *menu.Menu, dir, stream string, start time.Time
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer file.Close()
 	err = raw.Write(file, front, func(add func(parcel.Stored) error) (err error) {
 		for i := 0; i < len(events) && err == nil; i++ {
 			err = add(events[i])
 		}
 		return err
 	})
-	if err == nil && !start.IsZero() {
+	if err = errors.Join(err, file.Close()); err == nil && !start.IsZero() {
 		err = os.WriteFile(filepath.Join(dir, raw.StartNote(1)), []byte(start.String()), 0o600)
 	}
 	if err != nil {

@@ -21,7 +21,11 @@ func TestAPipelineHoldsNoSummaryThatItsCallerKeeps(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer r.Close()
+	t.Cleanup(func() {
+		if err := r.Close(); err != nil {
+			t.Error(err)
+		}
+	})
 	want, err := r.JudgeAll(t.Context(), cases)
 	if err != nil || want[34].Summary == nil {
 		t.Fatalf("the event that is judged alone has no summary: %v", err)
