@@ -1,6 +1,6 @@
 # Three losses at the readouts that remain
 
-A review of the known issues listed these three as limits with no failed attempt behind them. None has been fixed. Two cannot be, under the present promises.
+A review of the known issues listed these three as limits with no failed attempt behind them. The last [has since been fixed](a-lagging-feeder-lost-its-fragments.md). The other two cannot be, under the present promises.
 
 ## A late stop leaves an incomplete tail
 
@@ -40,4 +40,14 @@ Whole events at a lag of L need room for L seconds of all other boards' data, so
 
 This was designed, and not tried. The prompt feeders' packets could wait on the spill's disk. They would have to be synced and recovered there, or a short restart would lose what it now keeps. That needs a second kind of spill file. Giving such a feeder a readout of its own has the same effect.
 
-**Test.** `TestALaggingFeederIsWaitedForWhileTheSpillHasRoom`, an expected failure.
+**Test.** `TestALaggingFeederIsWaitedForWhileTheSpillHasRoom`, which now passes.
+
+## A second reading
+
+A developer who had not written the arguments above looked for a way round each, by reading only.
+
+**The late stop.** Two more rules seem to escape the choice. The other readouts could go on taking beam, and drop it unless R turns out to have it. Or R could drop what it took past the stop, as in a generated run. Both leave fragments that entered a readout with no decision, which the first promise forbids, and the second [was tried and failed the checker](../late-lanes-and-overflow.md#a-readout-that-is-fed-past-the-stop). The argument holds.
+
+**The corrected counter.** The argument holds too. One ID cannot have two final decisions in a fill, so any cure needs a new fill. The site could start one by itself, but only run control may do that today.
+
+**The 8 MiB.** A builder sets aside room for two of the largest events in each slot, and a judge for one in each chunk, so that no event waits for memory. Some bound is therefore needed, and a higher one only moves the limit, at a cost in memory on every farm node. The bound is also compiled into the feeders and readers that users have built. No higher one was tried.

@@ -9,7 +9,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
@@ -149,7 +148,9 @@ func TestARingThatFillsOnlyAfterItsReadoutsReturnIsDeadTime(t *testing.T) {
 	if !givenUp(0) {
 		t.Fatal("the overflow is not dead time even with no pause")
 	}
-	openbug.Expect(t, !givenUp(time.Second), "an overload just after a readout's return is blamed on its boards")
+	if !givenUp(time.Second) {
+		t.Error("an overload just after a readout's return is blamed on its boards")
+	}
 }
 
 // Board 4's feeder is far ahead of board 5's, whose backlog is several times the readout's memory.

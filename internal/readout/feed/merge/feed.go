@@ -51,6 +51,8 @@ type Config struct {
 	FirstBoard, Boards int
 	Readout            Readout
 	Metrics            *telemetry.Set
+	// AutoMasked has the boards that the site masks by itself once they are missing.
+	AutoMasked ids.Set
 }
 
 // Feed is one readout process's state, for all the fills that it takes. It is safe for concurrent use.

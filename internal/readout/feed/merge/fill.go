@@ -22,9 +22,11 @@ type Fill struct {
 	standing standing
 	stop     stop
 	liveNs   int64 // the beam time of the newest event that the boards kept while no feeder was watching
-	// These two times are sums of ticks.
+	// These times are sums of ticks.
 	now   time.Duration // how long the process has had this fill
 	moved time.Duration // when the head last moved
+	// Until asideUntil, the disk counts as keeping up with the packets that are set aside.
+	asideUntil time.Duration
 
 	hadRing   bool // a feeder with a ring has joined
 	confirmed bool // the fill has been allowed to take a mark
@@ -65,9 +67,9 @@ func (f *Fill) pressed() bool {
 
 // runsOutOfRoom reports whether a lane will lose events if it goes on waiting for the others. A board that writes a ring
 // cannot be held back. A feeder on TCP can while another catches up, and for longer if it is sending a backlog itself.
-// What a lane loses is no event of the fill if the lane is masked, or is past the stop.
+// Neither loses any while its packets are set aside. What a lane loses is no event of the fill if the lane is masked, or is past the stop.
 func (f *Fill) runsOutOfRoom(l *lane) bool {
-	return !l.masked && l.ahead() && !f.reachedStop(l) && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
+	return !l.masked && l.ahead() && !f.reachedStop(l) && !f.isBeingSetAside(l) && (!l.overTCP() || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
 }
 
 // advance gives the buffer every mark that the lanes have reached, and closes the fill if it has ended. If the fill is
@@ -100,7 +102,7 @@ func (f *Fill) close() {
 	f.closed = true
 	for _, l := range f.merger.lanes {
 		l.dropBelow(board.MaxID)
-		l.marks = nil
+		l.marks, l.asideTo, l.taken = nil, 0, mark{}
 	}
 }
 

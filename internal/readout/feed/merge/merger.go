@@ -77,7 +77,7 @@ func (m *merger) join(h board.Hello) (joined *lane, displaced []*lane) {
 		if joined.early || joined.masked && joined.lead > m.patience { // its clock may have been put right
 			m.unmark(joined)
 		}
-		joined.from = board.MaxID
+		joined.from, joined.taken, joined.sentNs = board.MaxID, mark{}, 0
 		return joined, displaced
 	}
 	joined = &lane{Hello: h, from: board.MaxID, late: m.short}

@@ -11,6 +11,9 @@ import (
 // crowdedAbove is the share of a ring above which the spill is evidently not keeping up.
 const crowdedAbove = 0.75
 
+// emptyBelow is the share of a ring below which it has no backlog from an absence of the readout.
+const emptyBelow = 0.25
+
 // Regard is the dispatcher's view of this readout.
 type Regard struct {
 	// Hurried means that the other readouts can wait for it no longer.
@@ -41,10 +44,11 @@ type standing struct {
 	offeredSince, offeredUntil time.Time
 }
 
-// offered reports whether the site has been able to take the readout's events for half of the buffer's time. A break
-// of up to a quarter of the buffer's time does not count, since every change of dispatcher makes one.
-func (s *standing) offered(now time.Time, depth time.Duration) bool {
-	return now.Sub(s.offeredSince) >= depth/2 && now.Sub(s.offeredUntil) <= depth/4
+// offered reports whether the site has been able to take a lane's events for half of the buffer's time, or ever since its
+// ring was nearly empty. A break of up to a quarter of the buffer's time does not count, since every change of dispatcher
+// makes one.
+func (s *standing) offered(l *lane, now time.Time, depth time.Duration) bool {
+	return (now.Sub(s.offeredSince) >= depth/2 || !l.emptyAt.Before(s.offeredSince)) && now.Sub(s.offeredUntil) <= depth/4
 }
 
 func (f *Fill) heed(now time.Time, regard Regard) {
@@ -58,12 +62,16 @@ func (f *Fill) heed(now time.Time, regard Regard) {
 		s.offeredUntil = now
 	}
 	for _, l := range f.merger.lanes {
-		crowded := l.feeder != nil && l.feeder.ring != nil && l.feeder.ring.crowded()
+		hasRing := l.feeder != nil && l.feeder.ring != nil
+		if hasRing && s.offeredUntil.Equal(now) && l.feeder.ring.Fill() < emptyBelow {
+			l.emptyAt = now
+		}
+		crowded := hasRing && l.feeder.ring.crowded()
 		l.noisy = l.noisy || l.masked && crowded
 		if l.awaitsUnmask && l.ahead() {
 			l.heldUpUntil = now.Add(depth / 2)
 		}
-		if crowded && s.offered(now, depth) && !now.Before(l.heldUpUntil) {
+		if crowded && s.offered(l, now, depth) && !now.Before(l.heldUpUntil) {
 			l.overrunUntil = now.Add(depth / 4)
 		}
 	}
@@ -77,7 +85,7 @@ func (f *Fill) heed(now time.Time, regard Regard) {
 // without them.
 func (f *Fill) giveUp(s step) {
 	for _, k := range s.skips {
-		if now := f.readout().Now(); now.Before(k.lane.overrunUntil) && f.standing.offered(now, f.Buffer.Depth()) {
+		if now := f.readout().Now(); now.Before(k.lane.overrunUntil) && f.standing.offered(k.lane, now, f.Buffer.Depth()) {
 			s.dropped.Add(k.Range)
 		}
 	}

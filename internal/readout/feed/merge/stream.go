@@ -157,6 +157,7 @@ func (st *Stream) mark(m mark) {
 	st.Fill.mu.Lock()
 	defer st.Fill.mu.Unlock()
 	if st.invited = st.invited && !m.end; st.feeds() {
+		st.lane.sentNs = m.beamNs
 		st.Fill.take(st.lane, m)
 	}
 }

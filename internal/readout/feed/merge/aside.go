@@ -1,0 +1,138 @@
+package merge
+
+// Only merged events can be spilled, so the packets of prompt lanes would fill the memory while another lane lags. They
+// are *set aside* instead: the caller copies the oldest to the spill's disk, and the lane keeps the copies in their place.
+// If the disk is full, slow or broken, the memory fills, and the merger goes on without the lagging lane.
+
+import (
+	"slices"
+
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/readout/buffer/eventindex"
+)
+
+// Once a lane's oldest packet holds up asideAbove of its ring, those that hold up over asideDownTo are set aside. The
+// first is a little less than the share at which a lane is ahead.
+const asideAbove, asideDownTo = 0.45, 0.35
+
+// Aside is some packets of one lane, which are to be copied to disk.
+type Aside struct {
+	// Data has each packet's bytes. They stay in place until Done.
+	Data [][]byte
+	// Bytes is their length together.
+	Bytes int64
+
+	fill    *Fill
+	lane    *lane
+	packets []*eventindex.Batch
+	pinned  []eventindex.Part
+}
+
+// DueAside returns the next packets to set aside, of at most room bytes, or nil. The caller must call it at each tick for as
+// long as it is ready to copy some, and must pass each Aside to Done.
+func (f *Fill) DueAside(room int64) *Aside {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, l := range f.merger.lanes {
+		waiting := l.inMemory()
+		if len(waiting) == 0 || !f.maySetAside(l) || l.fill(waiting[0]) <= asideAbove {
+			continue
+		}
+		a := &Aside{fill: f, lane: l}
+		for _, p := range waiting {
+			part := p.Parts[0]
+			if p.End > l.last.id || l.fill(p) <= asideDownTo || part.Lease.IsCopy() {
+				break
+			}
+			a.packets, a.pinned = append(a.packets, p), append(a.pinned, part)
+			a.Data, a.Bytes = append(a.Data, part.Data), a.Bytes+int64(len(part.Data))
+		}
+		if a.Bytes > room {
+			f.asideUntil = 0
+			return nil
+		}
+		if a.Bytes > 0 {
+			for _, part := range a.pinned {
+				part.Lease.Pin()
+			}
+			f.asideUntil = f.now + f.merger.patience/2
+			return a
+		}
+	}
+	return nil
+}
+
+// Done takes the copy of all Data, end to end, or nil if none could be made. It calls release, which must not block, once
+// nothing uses the copy.
+func (a *Aside) Done(copied []byte, release func()) {
+	f, l := a.fill, a.lane
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	defer (&eventindex.Batch{Parts: a.pinned}).Unpin()
+	if copied == nil {
+		f.asideUntil = 0
+		return
+	}
+	lease := a.pinned[0].Lease.ForCopy(release)
+	defer lease.Unpin()
+	for i, p := range a.packets {
+		data := copied[:len(a.Data[i])]
+		copied = copied[len(data):]
+		if at := l.after(p.First); at < len(l.packets) && l.packets[at] == p { // otherwise the head has passed it meanwhile
+			lease.Pin()
+			l.held -= inboxBytes(p)
+			offsets := slices.Clone(p.Parts[0].Offsets) // a ring's reader takes them back with the lease
+			p.Unpin()
+			p.Parts[0], l.asideTo = eventindex.Part{Offsets: offsets, Data: data, Lease: lease}, max(l.asideTo, p.End)
+		}
+	}
+	for _, k := range l.marks {
+		if k.id > l.asideTo || k.beamNs > l.sentNs {
+			break
+		}
+		l.taken = k
+	}
+}
+
+// maySetAside reports whether a lane waits for a feeder that lags, and cannot simply be held back. A feeder that has gone
+// does not lag, and nor is one waited for whose boards the site would rather mask.
+func (f *Fill) maySetAside(l *lane) bool {
+	if len(l.marks) == 0 || l.masked || l.early || f.reachedStop(l) || l.overTCP() && l.marks[0].backlog && l.last.backlog {
+		return false
+	}
+	return slices.ContainsFunc(f.merger.lanes, func(other *lane) bool {
+		lags := other.feeder != nil && len(other.marks) == 0 && !other.late && !other.masked && (other.last == nil || !other.last.end)
+		return lags && !f.feed.config.AutoMasked.Covers(ids.Range{First: uint64(other.FirstBoard), End: uint64(other.FirstBoard) + uint64(other.Boards)})
+	})
+}
+
+// isBeingSetAside reports whether the disk is taking a lane's packets as fast as they come.
+func (f *Fill) isBeingSetAside(l *lane) bool {
+	return f.now < f.asideUntil && f.maySetAside(l) && (l.overTCP() || l.inMemory()[0].Fill() <= crowdedAbove)
+}
+
+// inMemory lists the lane's packets from the first that is not set aside.
+func (l *lane) inMemory() []*eventindex.Batch {
+	if len(l.packets) == 0 || !l.packets[0].Parts[0].Lease.IsCopy() {
+		return l.packets
+	}
+	return l.packets[l.after(l.asideTo):]
+}
+
+// overTCP reports whether the lane's packets came over TCP. It must have one.
+func (l *lane) overTCP() bool { return l.packets[len(l.packets)-1].Parts[0].Lease.Reserved }
+
+// addTaken tells a lane's feeder of the marks whose packets are set aside, since it frees only what is taken. Its other
+// lanes share its ring, so the lowest mark counts.
+func (f *Fill) addTaken(status *board.Status, l *lane) {
+	taken := l.taken
+	for _, sibling := range f.merger.lanes {
+		if sibling.FirstBoard == l.FirstBoard && sibling.taken.beamNs < taken.beamNs {
+			taken = sibling.taken
+		}
+	}
+	if status.Ended == 0 && taken.beamNs > status.TakenNs && taken.id >= status.TakenID {
+		status.TakenNs, status.TakenID, status.NextBlock = taken.beamNs, taken.id, uint64(taken.beamNs/int64(f.Order.Block))+1
+	}
+}
