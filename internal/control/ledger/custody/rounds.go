@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // In a *round*, a store seals and offers everything that it holds. A provisional verdict may win only after every
@@ -60,7 +61,7 @@ func (ro *Rounds) OfferedUpTo(fillNumber ids.Fill) uint64 {
 	}
 	racks := slices.SortedFunc(maps.Keys(offered), func(a, b int) int { return cmp.Or(cmp.Compare(offered[a], offered[b]), cmp.Compare(a, b)) })
 	last := racks[0]
-	if slices.ContainsFunc(ro.members.Stores, func(st *tracker.Store) bool { return st.Node.Rack != last && st.Unsettled >= fillNumber }) {
+	if slices.ContainsFunc(ro.members.Stores, func(st *tracker.Store) bool { return st.Node.Rack != last && st.Unsettled >= fillNumber && !st.Settled }) {
 		return offered[last]
 	}
 	return offered[racks[1]]
@@ -74,9 +75,14 @@ func (ro *Rounds) SettleStores(asked uint64) {
 		return
 	}
 	for _, st := range ro.members.Stores {
-		if st.Standing == model.Present && st.Unsettled != 0 {
+		switch {
+		case st.Unsettled == 0 || st.Settled:
+			continue
+		case st.Standing != model.Retired:
 			st.Unsettled = 0
-			ro.members.Save(st.NodeEntry)
+		default:
+			st.Settled = ro.SiteVersion() >= siteversion.Fourth
 		}
+		ro.members.Save(st.NodeEntry)
 	}
 }

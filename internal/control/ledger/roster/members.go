@@ -193,8 +193,8 @@ func (ms *Members) AskInventory(st *tracker.Store) {
 
 // Unsettle records that a store may have lost parcels of the runs so far.
 func (ms *Members) Unsettle(st *tracker.Store) {
-	if newest := ms.Fills.NewestNumber(); st.Unsettled != newest {
-		st.Unsettled = newest
+	if newest := ms.Fills.NewestNumber(); st.Unsettled != newest || st.Settled {
+		st.Unsettled, st.Settled = newest, false
 		ms.Save(st.NodeEntry)
 	}
 }

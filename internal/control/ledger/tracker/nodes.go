@@ -32,9 +32,10 @@ type NodeRecord struct {
 	Scrubbed uint64 `json:"scrubbed,omitempty"`
 	// Boot identifies the store's process that last called. Unsettled is the newest fill of which the store may have
 	// lost parcels: it is set when the store restarts, changes its standing, or reports damage to an unclaimed parcel.
-	// A sweep of all stores clears it.
+	// A sweep of all stores clears it, or sets Settled for a retired store, which may still hold parcels up to that fill.
 	Boot      uint64   `json:"boot,omitempty"`
 	Unsettled ids.Fill `json:"unsettled,omitempty"`
+	Settled   bool     `json:"settled,omitempty"`
 	// Untied means that the store's last call lacked the ledger's ID, so another such call does not show that its disk was emptied.
 	Untied bool `json:"untied,omitempty"`
 	// Unmarked means that the store's last call had the ledger's ID, but neither a mirror nor the mark of a safe commit.

@@ -254,7 +254,7 @@ func (pr *Presence) noteBoot(st *tracker.Store, boot uint64, empty bool) {
 			pr.allClear.noteRisk(st)
 		}
 		st.Boot = boot
-		st.Emptied = false
+		st.Emptied, st.Settled = false, false
 		if st.Standing == model.Present && !first { // builders write only to stores that are present
 			st.Unsettled = max(st.Unsettled, st.LastListed(pr.fills.NewestNumber()))
 		}
