@@ -65,4 +65,4 @@ So a holder that reboots again costs the beam of that wait, unless the feeder ca
 
 ## What is left
 
-A spare has no buffer for a fill that has ended, so it does not fetch such a fill's backlog. A place remembers one former holder, so a second one with a backlog displaces the first. A silent holder whose last heartbeat showed no spill is not asked, even if it was only cut off and has spilled since.
+The backlog of a fill that has ended [came later](bugs/a-spare-lost-an-ended-fills-backlog.md). A place remembers one former holder, so a second one with a backlog displaces the first. A silent holder whose last heartbeat showed no spill is not asked, even if it was only cut off and has spilled since.

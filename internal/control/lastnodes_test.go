@@ -173,7 +173,12 @@ func TestAMaskedReadoutIsNotAbsentWhileItRunsAndHasEarlierEvents(t *testing.T) {
 	}
 }
 
-func TestAReadoutIsNotAbsentWhileItRunsAndHasEventsOfAStoppedRun(t *testing.T) {
+func TestAReadoutIsNotAbsentWhileItRunsAndHasUnbuiltEvents(t *testing.T) {
+	t.Run("after a stop", func(t *testing.T) { refusesAbsenceWithUnbuiltEvents(t, true) })
+	t.Run("with no beam", func(t *testing.T) { refusesAbsenceWithUnbuiltEvents(t, false) })
+}
+
+func refusesAbsenceWithUnbuiltEvents(t *testing.T, stopped bool) {
 	c := newCluster(t)
 	run, readout := c.startRun(), c.site.Of(site.Readout)[1]
 	stop, _ := c.keepBeating(readout)
@@ -181,9 +186,11 @@ func TestAReadoutIsNotAbsentWhileItRunsAndHasEventsOfAStoppedRun(t *testing.T) {
 		Fill: ids.Fill(run.Number), Blocks: []model.BlockCut{{End: 100, Menu: run.Menu}}, Front: model.Front{NextID: 150, BeamNs: int64(run.Block)},
 	}))
 	l := c.servers[2].leader.Load()
-	l.apply(func(lg *ledger.Ledger, now time.Time) { must(lg.StopRun("op", 0, now)) })
+	if stopped {
+		l.apply(func(lg *ledger.Ledger, now time.Time) { must(lg.StopRun("op", 0, now)) })
+	}
 	request := userapi.SetStanding{Node: readout.Name(), Standing: model.Absent}
-	if _, err := l.setStanding(caller{ctx: t.Context(), who: "op"}, request); !errors.Is(err, rpc.ErrNotReady) || !strings.Contains(err.Error(), "stopped run") {
+	if _, err := l.setStanding(caller{ctx: t.Context(), who: "op"}, request); !errors.Is(err, rpc.ErrNotReady) || !strings.Contains(err.Error(), "still wait on it") {
 		t.Errorf("while the readout runs, the command gives %v", err)
 	}
 	stop()

@@ -10,6 +10,8 @@ import (
 	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/userapi"
+	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -116,18 +118,87 @@ func TestAFormerHolderAddsNothingToAFillThatEndedWithoutIt(t *testing.T) {
 	}
 }
 
-func TestOpenBugAHolderThatRebootsBesideASpareLosesTheBacklogOfAnEndedFill(t *testing.T) {
-	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
-		fill := d.lg.Orders().Fill.Number
-		if _, err := d.lg.ReportBlocks(nodeapi.BlockReport{Fill: fill, Ended: true}, d.now); err != nil {
+// endWithBacklog has the next start end the fill, while the holder has most of it in its spill.
+func (d *door) endWithBacklog(t *testing.T, old, spare *nodeapi.Heartbeat) ids.Fill {
+	fill := d.lg.Orders().Fill.Number
+	report := nodeapi.BlockReport{Fill: fill, Total: 1, Front: model.Front{NextID: 100}}
+	report.Spilled = &nodeapi.SpilledEnd{Released: 10, AwaitRoom: true, Last: []model.BlockCut{{End: 100}}}
+	if _, err := d.lg.StopRun("op", 0, d.now); err != nil {
+		t.Error(err)
+	}
+	for range 2 { // the start is refused until the second report has ended the fill
+		if _, err := d.lg.ReportBlocks(report, d.now); err != nil {
 			t.Error(err)
 		}
-		old.Backlog, old.Fed, old.Leftovers = time.Hour, true, []ids.Fill{fill}
-		d.knock(2*time.Second, old, spare)
-		d.lg.Heard(old, d.now)
-		lost := d.knock(time.Minute, spare) == "spare" && d.lg.Orders().LeftBacklogFor(spare.Node) == nil
-		openbug.Expect(t, lost, "a new holder fetches only an open fill's backlog from the former one")
+		if len(d.lg.Orders().Open) > 0 {
+			_, _ = d.lg.StartRun("op", userapi.StartRun{Menu: d.lg.Orders().Open[0].Schedule.Menus[0].Menu}, nil, d.now)
+		}
+	}
+	old.Backlog, old.Fed, old.Leftovers = time.Hour, true, []ids.Fill{fill}
+	d.knock(2*time.Second, old, spare)
+	d.lg.Heard(old, d.now)
+	return fill
+}
+
+func TestAHolderThatRebootsBesideASpareIsAskedForTheBacklogOfAnEndedFill(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		fill := d.endWithBacklog(t, old, spare)
+		if at, left := d.knock(time.Minute, spare), d.lg.Orders().LeftBacklogFor(spare.Node); at != "spare" || left == nil || left.Fill != fill {
+			t.Errorf("the readout is at %s, and has left %+v", at, left)
+		}
 	})
+}
+
+// Control lists an ended fill only while a readout that has its place holds it.
+func TestOpenBugASitesOnlyReadoutLosesTheBacklogOfAnEndedFillToASpare(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		fill := d.endWithBacklog(t, old, spare) // no other readout holds it
+		moved := d.knock(time.Minute, spare) == "spare"
+		d.lg.Heard(spare, d.now)
+		openbug.Expect(t, moved && d.lg.Orders().Finished(fill), "an ended fill is built through a spare only by other readouts' marks")
+	})
+}
+
+func TestTheMoveThatConfirmsASparesCablesGivesUpNoBacklog(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		old.Backlog, spare.Fed = time.Hour, false
+		d.knock(2*time.Second, old, spare)
+		d.knock(longestWaitForBacklog, spare)
+		d.miss(spare)
+		for _, givenUp := range []bool{false, true} {
+			if err := d.lg.MoveReadout("op", spare.Node, d.now); err != nil || d.lg.Orders().LeftBacklogFor(spare.Node).GivenUp != givenUp {
+				t.Errorf("after the move, which returned %v, the backlog is given up: %v", err, !givenUp)
+			}
+		}
+	})
+}
+
+func TestASitesOnlyReadoutFindsTheMachineWithTheCables(t *testing.T) {
+	for _, cabled := range []int{0, 1} {
+		inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+			d.site.Nodes = slices.DeleteFunc(slices.Clone(d.site.Nodes), func(n site.Node) bool { return n.Role == site.Readout && n.Index > 0 })
+			spare.Fed = false
+			d.knock(2*time.Second, old, spare)
+			d.knock(time.Minute, spare)
+			var hosts []string
+			for range time.Minute / (200 * time.Millisecond) { // there is no beam yet
+				hosts = slices.Compact(append(hosts, d.knock(200*time.Millisecond, spare, old)))
+			}
+			if most := int(time.Minute/trialTakes) + 2; len(hosts) < 3 || len(hosts) > most {
+				t.Errorf("in a minute without beam, the readout was at %v", hosts)
+			}
+			want, at := []*nodeapi.Heartbeat{old, spare}[cabled], hosts[len(hosts)-1]
+			for step := range 2 * time.Minute / (200 * time.Millisecond) {
+				if at == want.Node.Host { // only the holder takes fragments
+					want.Metrics.Counters = map[string]int64{"bytes_in": 1}
+				}
+				if at = d.knock(200*time.Millisecond, spare, old); at != want.Node.Host && step*200*time.Millisecond > trialTakes+time.Second {
+					t.Errorf("the cables lead to %s, and the readout is at %s", want.Node.Host, at)
+					return
+				}
+			}
+		})
+	}
 }
 
 func TestANewLeaderThatHearsNoReadoutWaitsForTheHolderOfAnOpenFill(t *testing.T) {

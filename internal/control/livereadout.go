@@ -23,15 +23,15 @@ func (l *leader) refuseLiveReadout(ctx context.Context, status model.Status, nam
 		"to go on without its boards use `kestrel board mask %s`, or else stop it first", name, name)
 }
 
-// checkStoppedReadout objects to the absence of a readout that still runs and has events of a stopped run. One that an alarm
+// checkStoppedReadout objects to the absence of a readout that still runs and has events that are not built. One that an alarm
 // blames may be why the farm has not taken them, and then its absence is what ends the wait.
 func (q *stopQuestion) checkStoppedReadout(holdsUnmaskedEvents func(site.Node) bool) {
 	holds := func(m ledger.Member) bool {
 		return q.isChosen(m) && inUse(q.status, m.Node.Name()) && q.answered(m) && holdsUnmaskedEvents(m.Node)
 	}
-	if !beamGoesOn(q.status) && slices.ContainsFunc(q.members, holds) {
+	if slices.ContainsFunc(q.members, holds) {
 		q.fleeting = true
-		q.object(true, "events of the stopped run that still wait on it would be incomplete; wait until the farm has taken them, or else stop it first")
+		q.object(true, "the events that still wait on it would be incomplete; wait until the farm has taken them, or else stop it first")
 	}
 }
 

@@ -20,6 +20,9 @@ import (
 // fragmentsDueWithin is how long the other readouts may take events before a spare that has had none counts as uncabled.
 const fragmentsDueWithin = 2 * time.Second
 
+// trialTakes is how long a site's only readout may go without a fragment in a fill, on a machine that has borrowed the place.
+const trialTakes = 10 * time.Second
+
 // placeReadout refuses a readout that does not hold the place of its name, and may not take it.
 func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now time.Time) verdict {
 	m, known := lg.Member(beat.Node.Name())
@@ -48,6 +51,7 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	}
 	if borrowed := m.Place.BorrowedAt; !borrowed.IsZero() && holder.Heartbeat != nil {
 		claim.HolderMissesBeam = l.roster.beamBetween(borrowed, holder.At) >= fragmentsDueWithin
+		claim.HolderFailsTrial = l.failsTrial(lg, borrowed, holder.At)
 	}
 	unfit := l.checkSpare(lg, beat)
 	err := cmp.Or(m.Place.CheckClaim(claim, m.Node), unfit)
@@ -68,7 +72,7 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 		if !byPerson {
 			l.noteLeftBacklog(lg, m.Place.At(m.Node), now)
 		}
-		if stoodBy && !claim.Fed {
+		if stoodBy && !claim.Fed || m.Place.BeginsTrial(claim) {
 			lg.LendPlace(beat.Node, now)
 		}
 		return verdict{}
@@ -83,6 +87,13 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 		v.misfit, v.standby = cmp.Or(otherFile, err), otherFile == nil
 	}
 	return v
+}
+
+// failsTrial reports whether a site's only readout, which has had no fragment, has been in a fill for long enough between two times.
+func (l *leader) failsTrial(lg *ledger.Ledger, borrowed, heard time.Time) bool {
+	open := lg.Orders().Open
+	return len(open) > 0 && !open[0].Stop && len(l.site.Of(site.Readout)) == 1 && lg.SiteVersion() >= siteversion.Fourth &&
+		min(heard.Sub(borrowed), heard.Sub(open[0].Start)) >= trialTakes
 }
 
 // checkSpare keeps a place from a process that could not do its work. While a fill is open, it needs only that fill's
@@ -190,9 +201,10 @@ func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, no
 	return nil
 }
 
-// canLeaveBacklog reports whether a new holder would fetch the old one's backlog. It does so only for an open fill.
+// canLeaveBacklog reports whether a new holder would fetch the old one's backlog.
 func canLeaveBacklog(lg *ledger.Ledger) bool {
-	return lg.SiteVersion() >= siteversion.Fourth && len(lg.Orders().Open) > 0
+	orders := lg.Orders()
+	return lg.SiteVersion() >= siteversion.Fourth && (len(orders.Open) > 0 || len(orders.LateBacklogs(orders.Epoch().Ended)) > 0)
 }
 
 // noteLeftBacklog records the backlog of a holder that is losing its place, if that may have the only copy of some events.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
@@ -259,17 +258,6 @@ func TestAPlaceThatTwoSparesHaveBorrowedReturnsToItsOwnMachine(t *testing.T) {
 	if got := d.knock(time.Second, first, second, old); got != old.Node.Host {
 		t.Errorf("once all are back, the readout is at %s", got)
 	}
-}
-
-func TestASitesOnlyReadoutGetsItsPlaceBackFromAnUncabledSpare(t *testing.T) {
-	d, old, spare := lendPlace(t)
-	d.knock(time.Minute, spare)
-	var got string
-	for bytes := range int64(100) { // the beam reaches no other machine
-		old.Metrics.Counters = map[string]int64{"bytes_in": bytes}
-		got = d.knock(200*time.Millisecond, spare, old)
-	}
-	openbug.Expect(t, got == "spare", "only other readouts' beam shows that a spare has no cables")
 }
 
 func TestANewLeaderTakesAnUnheardHoldersBacklogFromTheOtherReadouts(t *testing.T) {

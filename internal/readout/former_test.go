@@ -13,7 +13,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
-	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
@@ -95,6 +94,9 @@ func newHandover(t *testing.T, writeOffAfter time.Duration, amend func(*follower
 	h.former.intake.taking.Store(&[]taking{{fill, h.bufferWith(ids.Range{First: 10, End: 50}, 10)}}) // past its marks, as after a restart
 	own := h.bufferWith(ids.Range{First: 60, End: 100}, 100)
 	own.Release(ids.Of(ids.Range{End: 10}))
+	if len(state.Fills) == 0 {
+		own = nil
+	}
 	h.holder = newFormerHolder(env, func(ids.Fill) *buffer.Buffer { return own }, &h.state)
 	h.sender = &Sender{
 		Buffers: h.holder.buffers, Releases: new(follower.Releases), State: &h.state, Socket: recordingSocket{out: h.out}, Clock: pace.System,
@@ -194,8 +196,8 @@ func TestTheWaitForAFormerHolderEnds(t *testing.T) {
 	}
 }
 
-// On a slow link, probes time out behind the pieces that are being relayed. Here they fail at once, so that no time need pass.
-func TestOpenBugAFailedProbeGivesUpABacklogThatIsStillBeingSent(t *testing.T) {
+// On a slow link, probes time out behind the pieces that are being relayed. Here they fail at once.
+func TestAFailedProbeGivesUpNoBacklogThatIsStillBeingSent(t *testing.T) {
 	h := newHandover(t, 0, func(s *follower.State) { s.Fills[0].Forced = true }) // as the next start forces it
 	h.former.intake.ordered.Store(true)
 	h.awaitAnswering(true)
@@ -204,12 +206,38 @@ func TestOpenBugAFailedProbeGivesUpABacklogThatIsStillBeingSent(t *testing.T) {
 	if whole, _ := h.fetch(first); !slices.Equal(whole, ids.Of(first)) {
 		t.Fatalf("while probes are answered, the holder sends %v", whole)
 	}
+	if !h.holder.relayedWithin(time.Hour) {
+		t.Fatal("a relayed piece is no sign of the former holder")
+	}
+	h.holder.relayedAt.Store(new(time.Now().Add(time.Hour))) // other builders' pieces go on coming
 	h.former.intake.ordered.Store(false)
 	h.must(probe.Close())
-	h.awaitAnswering(false)
-	h.must(h.sender.former.ask(t.Context(), h.holder.left(), wire.Grant{})) // the relay's own connection still works
-	whole, answer := h.fetch(rest)
-	openbug.Expect(t, answer == wire.Sent && len(whole) == 0, "a start gives up a backlog that a former holder is still sending over a slow link")
+	for range 2 { // by the second new connection, the failure of a probe has been dealt with
+		for refused := h.newest.Load(); h.newest.Load() == refused; {
+			time.Sleep(time.Millisecond)
+		}
+	}
+	if whole, answer := h.fetch(rest); answer != wire.Sent || !slices.Equal(whole, ids.Of(rest)) {
+		t.Errorf("the answer is %v, with %v", answer, whole)
+	}
+}
+
+func TestAHolderPassesOnTheGrantsOfAFillThatEndedBeforeItsTime(t *testing.T) {
+	backlog := ids.Range{First: 10, End: 50}
+	h := newHandover(t, 0, func(s *follower.State) {
+		ended := s.Fills[0].Fill
+		ended.Ended, ended.Forced = true, true
+		s.Fills, s.Orders.Open, s.Orders.Fill = nil, nil, &ended
+		s.Orders.Late = []model.LateFill{{OpenFill: model.OpenFill{Fill: ended}, Released: backlog.First, End: backlog.End}}
+	})
+	if _, answer := h.fetch(backlog); answer != wire.NotYet || !slices.Equal(h.holder.elsewhere(1), ids.Of(backlog)) {
+		t.Errorf("while the former holder is down, the answer is %v, and %v are elsewhere", answer, h.holder.elsewhere(1))
+	}
+	h.former.intake.ordered.Store(true)
+	h.awaitNothingElsewhere()
+	if whole, answer := h.fetch(backlog); answer != wire.Sent || !slices.Equal(whole, ids.Of(backlog)) {
+		t.Errorf("once it is back, the answer is %v, with %v", answer, whole)
+	}
 }
 
 func (h *handover) awaitAnswering(want bool) {

@@ -112,6 +112,9 @@ func (s *Sender) Answer(ctx context.Context, g *wire.Grant) error {
 	if h != nil && g.HoldSpill {
 		h.HoldSpill()
 	}
+	if h == nil && s.former != nil && s.former.relaysAll(g.Fill) != nil {
+		return s.relay(ctx, nil, g)
+	}
 	arrived := h != nil && s.await(ctx, h, span.End)
 	if answer := s.State.Load().Fence(g.Fill, span, arrived); answer != wire.Sent {
 		return s.send(&wire.Piece{Answer: answer}, nil, false)

@@ -115,10 +115,10 @@ var Steps = []Step{
 			// Each package that has changed has one entry, in alphabetical order.
 			"control/commitlog": "The record of the last commit counts the racks that are in use.",
 
-			"control/ledger": "A record has the histograms of a family of menus. A store's record says whether its disk has a mark yet. " +
+			"control/ledger": "A record has the histograms of a family of menus. A store's record says whether its disk has a mark yet, and whether a sweep has settled it since it retired. " +
 				"A fill's record lists the events that blocks have gained since their boards were checked, and says whether its stop has returned without its feeders.",
 
-			"control/membership": "A readout's place lists the spares that have stood by, names a former holder that has a backlog, and says after which fill its holder got it back.",
+			"control/membership": "A readout's place lists the spares that have stood by, names a former holder that has a backlog, says after which fill its holder got it back, and whether that is on trial.",
 
 			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind.",
 

@@ -32,6 +32,8 @@ type Place struct {
 	// cables, so it only borrows the place. The field is zero for any other holder, and is cleared once the spare has had a
 	// fragment or a TCP feeder, or an operator has confirmed it.
 	BorrowedAt time.Time `json:"borrowed_at,omitzero"`
+	// OnTrial means that Holder has borrowed the place back from another borrower, since neither is known to have the cables.
+	OnTrial bool `json:"on_trial,omitempty"`
 	// Standbys has the addresses of the spares that have stood by, oldest first. Such a spare only borrows the place even
 	// after it has restarted, since it may simply have booted before the holder.
 	Standbys []string `json:"standbys,omitempty"`
@@ -79,7 +81,9 @@ func (p *Place) Give(to, listed site.Node) (changed bool) {
 // MarkBorrowed records that the new holder only borrows the place. If the holder before it had only borrowed the place too,
 // the first lender stays last in Former, and so can get the place back.
 func (p *Place) MarkBorrowed(at time.Time, before Place) {
-	if last := len(p.Former) - 1; !before.BorrowedAt.IsZero() && last > 0 {
+	if last := len(p.Former) - 1; before.WasHeldBy(p.Holder) {
+		p.OnTrial = true
+	} else if !before.BorrowedAt.IsZero() && last > 0 {
 		p.Former[last-1], p.Former[last] = p.Former[last], p.Former[last-1]
 	}
 	p.BorrowedAt = at.UTC()
@@ -114,17 +118,30 @@ type Claim struct {
 	HolderSilent, HolderUnfed bool
 	// HolderMissesBeam means that other readouts have been taking events since the holder borrowed the place.
 	HolderMissesBeam bool
+	// HolderFailsTrial means that a site's only readout has had no fragment in a good while of a fill since it borrowed the place.
+	HolderFailsTrial bool
 	// At is the time of the claim.
 	At time.Time
 }
 
 // returnsTo reports whether a borrowed place goes back to the machine that had it before. It does if nobody can have moved
 // the cables in the meantime, or if the beam shows that the spare has none. The spare has had no fragment, so none is lost.
+//
+// A site's only readout has no other beam to go by, so its two machines take turns until one has had a fragment.
 func (p Place) returnsTo(c Claim) bool {
 	if p.BorrowedAt.IsZero() || len(p.Former) == 0 || p.Former[len(p.Former)-1] != c.Node.DataAddr() {
 		return false
 	}
-	return c.At.Sub(p.BorrowedAt).Abs() < recablingTakes || c.HolderMissesBeam
+	return p.cannotBeRecabled(c.At) || c.HolderMissesBeam || c.HolderFailsTrial
+}
+
+func (p Place) cannotBeRecabled(now time.Time) bool {
+	return !p.OnTrial && now.Sub(p.BorrowedAt).Abs() < recablingTakes
+}
+
+// BeginsTrial reports whether a claimant gets a borrowed place back only to show whether it has the cables.
+func (p Place) BeginsTrial(c Claim) bool {
+	return p.returnsTo(c) && !p.cannotBeRecabled(c.At) && !c.HolderMissesBeam && !c.Fed
 }
 
 // StandsBy reports whether a process is a spare that gets the place as soon as the holder falls silent.

@@ -86,6 +86,7 @@ type follower struct {
 	dropsAssumed    bool          // likewise
 	outages         wire.Outages  // likewise
 	elsewhere       ids.Set       // likewise
+	relays          bool          // it has no marks of a late fill, and passes its grants on to a former holder
 	unreported      unreportedDrops
 	knownMasks      int           // how many changes of mask it is known to have
 	hadMasks        []hadMask     // for each of those
@@ -190,8 +191,10 @@ func (l *lead) hear(now time.Time, readout int, status *wire.Status) {
 // add to it.
 func (t *tracker) observe(now, called time.Time, readout int, status *wire.Status, brief bool) (stopBlock uint64) {
 	s, f := wire.FillStatus{FillProgress: wire.FillProgress{Ended: t.late != nil}}, &t.readouts[readout]
+	f.relays = false
 	if i := slices.IndexFunc(status.Fills, func(s wire.FillStatus) bool { return s.FillID == t.id }); i >= 0 {
-		if s = status.Fills[i]; !called.IsZero() {
+		s = status.Fills[i]
+		if f.relays = t.late != nil && s.OnlyRelays(); !f.relays && !called.IsZero() {
 			f.dating, f.answeredIn = dating{called.Add(-s.Clock.Beam), called.Add(-s.Clock.Age)}, now.Sub(called)
 		}
 	}

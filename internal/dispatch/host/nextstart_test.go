@@ -72,6 +72,65 @@ func TestASpilledBacklogIsBuiltAfterTheNextFillIfItWouldCostThatFill(t *testing.
 	}
 }
 
+func TestAMaskOfTheNextFillLeavesABacklogWaitingForItsReadout(t *testing.T) {
+	for _, returns := range []bool{true, false} {
+		r := returnToABusyFarm(t, 3)
+		if !r.startsWithin(30 * time.Second) {
+			t.Fatal("the next fill does not start")
+		}
+		r.builder.held = false
+		r.run(3 * time.Second)
+		backlog := r.ledger.Runs()[0].IDs
+		r.kill(2)
+		var boards []int
+		for board := range boardsEach {
+			boards = append(boards, 2*boardsEach+board)
+		}
+		r.mask(true, boards...)
+		r.run(3 * time.Second)
+		r.stopRun()
+		if r.run(10 * time.Second); len(r.ids(1, without(2))) > 0 {
+			t.Fatalf("%v are built without the readout, whose disk has them", r.ids(1, without(2)))
+		}
+		if returns {
+			r.start(2)
+		} else {
+			for _, m := range r.machines[:2] {
+				m.WriteOffAfter = 15 * time.Second
+			}
+		}
+		if r.run(10 * time.Second); !r.ids(1, all).Covers(backlog) || r.ids(1, without(2)).Overlaps(backlog) == returns {
+			t.Errorf("it has returned: %v, and of %v, %v are built, %v without it", returns, backlog, r.ids(1, all), r.ids(1, without(2)))
+		}
+	}
+}
+
+func TestASpareIsAskedForABacklogThatItOnlyRelays(t *testing.T) {
+	r := returnToABusyFarm(t, 3)
+	if !r.startsWithin(30 * time.Second) {
+		t.Fatal("the next fill does not start")
+	}
+	r.builder.held = false
+	r.run(3 * time.Second)
+	backlog := r.ledger.Runs()[0].IDs
+	away := true
+	r.machines[2].amend = func(s *wire.FillStatus) {
+		if s.Number != 1 {
+			return
+		} else if *s = wire.RelayedFill(s.FillID); away {
+			s.Elsewhere = ids.Of(backlog)
+		}
+	}
+	r.stopRun()
+	if r.run(10 * time.Second); r.ids(1, all).Covers(backlog) {
+		t.Fatal("the backlog does not wait for the former holder")
+	}
+	away = false
+	if r.run(5 * time.Second); !r.ids(1, all).Covers(backlog) || len(r.ids(1, without(2))) > 0 {
+		t.Errorf("of %v, %v are built, %v without the readout", backlog, r.ids(1, all), r.ids(1, without(2)))
+	}
+}
+
 func TestTheNextStartWaitsForABacklogThatIsOnlyInMemory(t *testing.T) {
 	r := returnToABusyFarm(t, 2)
 	if r.startsWithin(30 * time.Second) {

@@ -40,6 +40,8 @@ type Config struct {
 	// Boot differs for each start of the process.
 	Boot     uint64
 	Dispatch dispatch.Config
+	// WriteOffAfter is the site's write_off_after.
+	WriteOffAfter time.Duration
 }
 
 // Node is one node's part in dispatching. It is not safe for concurrent use.

@@ -1,12 +1,14 @@
 package host
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/site"
 )
 
 const (
@@ -295,8 +297,17 @@ func (l *lead) outlasted(readout int) bool {
 	return l.reported.After(l.peers[readout].heard.Add(2 * l.node.calls.Every))
 }
 
-// masked reports whether all of a readout's boards are masked, or soon will be. For a late fill, the site's present mask counts too.
+// masked reports whether all of a readout's boards are masked, or soon will be. For a late fill, the site's present mask counts too,
+// unless the fill's backlog still waits for the readout.
 func (l *lead) masked(t *tracker, readout int) bool {
 	boards := l.node.Readouts[readout]
-	return model.AllMasked(boards, t.ordered.LastMask()) || t.late != nil && model.AllMasked(boards, l.node.orders.Masked)
+	return model.AllMasked(boards, t.ordered.LastMask()) || t.late != nil && model.AllMasked(boards, l.node.orders.Masked) && !l.owesBacklog(t, readout)
+}
+
+// owesBacklog reports whether a late fill has whole events that wait in the spills, and the readout may yet send its part.
+// A later mask does not reach those events, so they would be incomplete without it.
+func (l *lead) owesBacklog(t *tracker, readout int) bool {
+	limit := cmp.Or(l.node.WriteOffAfter, site.DefaultWriteOffAfter)
+	return t.late.Released < t.late.End && !t.released.Covers(ids.Range{First: t.late.Released, End: t.late.End}) &&
+		(limit < 0 || l.peers[readout].silence(l.node.stepped) < limit)
 }

@@ -62,7 +62,8 @@ type machine struct {
 	duty    *readout.Follower
 	disk    readout.State
 	diskErr error
-	boot    model.Boot // of its kernel, if the test gives one
+	amend   func(*wire.FillStatus) // changes its answers, if it is set
+	boot    model.Boot             // of its kernel, if the test gives one
 	// While diskHangs, a write of the state in written does not return.
 	diskHangs, writing bool
 	written            readout.State
@@ -427,7 +428,9 @@ func (r *rig) answer(m *machine, sent *wire.Call) wire.Status {
 		m.fills[w.Fill] = &wire.FillProgress{}
 	}
 	for i := range status.Fills {
-		status.Fills[i].Elsewhere = m.elsewhere
+		if status.Fills[i].Elsewhere = m.elsewhere; m.amend != nil {
+			m.amend(&status.Fills[i])
+		}
 	}
 	status, err = wire.DecodeStatus(body(status.Append(nil)))
 	r.must(err)

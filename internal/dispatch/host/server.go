@@ -42,7 +42,7 @@ func NewServer(env node.Env, local func(*wire.Call) wire.Status) *Server {
 		heard: make(chan word, heardQueue), standing: map[string]*link.Socket{},
 		node: New(time.Now(), Config{
 			Self: env.Node, Readouts: readouts, Farm: env.Site.Of(site.Farm), Boot: env.Boot,
-			Dispatch: dispatch.ConfigFor(env.Site),
+			Dispatch: dispatch.ConfigFor(env.Site), WriteOffAfter: env.Site.WriteOffAfter,
 		}),
 	}
 }

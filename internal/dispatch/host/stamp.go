@@ -177,6 +177,8 @@ func (s *session) noteUnasked() {
 		switch {
 		case l.skipped(i) && (!l.peers[i].givenUp && !l.peers[i].excused || l.silent(s.now, i)):
 			unasked = 0
+		case f.relays:
+			unasked = s.fill.late.End
 		case l.skipped(i) || f.Ended:
 			unasked = f.NextID
 		}

@@ -10,11 +10,21 @@ import (
 type LeftBacklog struct {
 	// At is the former holder.
 	At site.Node `json:"at"`
-	// The events are of Fill, and lie in its first so many Blocks.
+	// The events are of earlier fills, or lie in the first so many Blocks of Fill.
 	Fill   ids.Fill `json:"run"`
 	Blocks uint64   `json:"blocks"`
 	// GivenUp means that an operator has said not to wait for that machine. It is still asked while it answers.
 	GivenUp bool `json:"given_up,omitempty"`
+}
+
+// LateBacklogs lists the fills up to one that have ended while some of their events waited in the readouts' spills.
+func (o *Orders) LateBacklogs(upTo ids.Fill) (fills []*LateFill) {
+	for i := range o.Late {
+		if late := &o.Late[i]; late.Number <= upTo && late.Released < late.End {
+			fills = append(fills, late)
+		}
+	}
+	return fills
 }
 
 // LeftBacklogFor returns the backlog that another machine has left to a readout, or nil.

@@ -164,6 +164,16 @@ type FillStatus struct {
 	Elsewhere ids.Set
 }
 
+// RelayedFill is the status of a late fill that a readout has never had, and whose grants it passes on to a former holder.
+func RelayedFill(id FillID) FillStatus {
+	return FillStatus{FillID: id, FillProgress: FillProgress{Ended: true}}
+}
+
+// OnlyRelays reports whether RelayedFill made the status. A readout that has had a fill always has a clock for it.
+func (s *FillStatus) OnlyRelays() bool {
+	return s.Ended && s.NextID == 0 && s.Clock == model.ClockReading{}
+}
+
 // Outages is the blocks in which all of one readout's feeders were away for a while.
 type Outages struct {
 	Away ids.Set `json:"away,omitempty"`

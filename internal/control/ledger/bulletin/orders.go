@@ -121,7 +121,7 @@ func (od *Orders) Revise() {
 		orders.Open = append(orders.Open, model.OpenFill{Fill: f.Fill, Schedule: od.scheduleToOrder(f), StopAt: f.BoardsStopAt})
 	}
 	for _, m := range od.members.Readouts() {
-		if left := m.Place.Left; left.Fill != 0 && !orders.Finished(left.Fill) {
+		if left := m.Place.Left; left.Fill != 0 && (!orders.Finished(left.Fill) || len(orders.LateBacklogs(left.Fill)) > 0) {
 			orders.LeftBacklogs = append(orders.LeftBacklogs, left)
 		}
 	}

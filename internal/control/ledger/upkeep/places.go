@@ -14,7 +14,8 @@ import (
 	"valmont.example/kestrel/internal/siteversion"
 )
 
-// MoveReadout gives a readout's place to a machine on an operator's word.
+// MoveReadout gives a readout's place to a machine on an operator's word. If that machine has the place for good already,
+// the word can only mean that a former holder's backlog is to be given up.
 func (pr *Presence) MoveReadout(who string, to site.Node, now time.Time) error {
 	pr.Now = now
 	m := pr.members.ByName[to.Name()]
@@ -24,12 +25,13 @@ func (pr *Presence) MoveReadout(who string, to site.Node, now time.Time) error {
 	if err := pr.answers.BeginChange(); err != nil {
 		return err
 	}
+	saysNothingElse := m.Place.At(m.Node).SameAddress(to) && m.Place.BorrowedAt.IsZero()
 	pr.givePlace(who, m, to)
 	if !m.Place.BorrowedAt.IsZero() {
 		pr.ConfirmPlace(to.Name(), now)
 		pr.history.Record(who, "readout confirmed", fmt.Sprintf("%s stays at %s", to.Name(), to.DataAddr()))
 	}
-	if left := pr.orders.Orders().LeftBacklogFor(to); left != nil && !left.GivenUp {
+	if left := pr.orders.Orders().LeftBacklogFor(to); left != nil && !left.GivenUp && saysNothingElse {
 		m.Place.Left.GivenUp = true
 		pr.members.Save(m)
 		pr.orders.Revise()
@@ -48,7 +50,7 @@ func (pr *Presence) LeaveBacklog(left model.LeftBacklog, now time.Time) {
 	pr.history.Record("readout", "readout backlog left", fmt.Sprintf("%s may have events of fill %d only at %s", left.At.Name(), left.Fill, left.At.DataAddr()))
 }
 
-// LendPlace gives a readout's place to a spare that has stood by, until its last holder may take it back.
+// LendPlace gives a readout's place to a spare that has stood by, or to a former holder on trial, until its last holder may take it back.
 func (pr *Presence) LendPlace(spare site.Node, now time.Time) {
 	pr.Now = now
 	m := pr.members.ByName[spare.Name()]
@@ -70,7 +72,7 @@ func (pr *Presence) NoteStandby(spare site.Node, now time.Time) {
 func (pr *Presence) ConfirmPlace(readout string, now time.Time) {
 	pr.Now = now
 	m := pr.members.ByName[readout]
-	m.Place.BorrowedAt = time.Time{}
+	m.Place.BorrowedAt, m.Place.OnTrial = time.Time{}, false
 	pr.members.Save(m)
 }
 
