@@ -47,7 +47,7 @@ func (o *options) say(cmd *cobra.Command, value any, format string, args ...any)
 	if o.json {
 		return printJSON(cmd, value)
 	}
-	_, err := fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+	_, err := fmt.Fprintln(cmd.OutOrStdout(), withoutEscapes(fmt.Sprintf(format, args...)))
 	return err
 }
 
@@ -85,7 +85,7 @@ func printRows[Row any](o *options, cmd *cobra.Command, rows []Row, heading stri
 		fmt.Fprintf(&text, strings.Repeat("%v\t", len(values)-1)+"%v\n", values...)
 	}
 	table := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
-	if _, err := table.Write([]byte(text.String())); err != nil {
+	if _, err := table.Write([]byte(withoutEscapes(text.String()))); err != nil {
 		return err
 	}
 	return table.Flush()

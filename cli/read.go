@@ -144,7 +144,7 @@ func (l *listing) finish(err error) error {
 
 // notice tells the user something beside a command's output.
 func notice(cmd *cobra.Command, format string, args ...any) {
-	_, _ = fmt.Fprintf(cmd.ErrOrStderr(), format+"\n", args...) // nowhere to report it
+	_, _ = fmt.Fprintln(cmd.ErrOrStderr(), withoutEscapes(fmt.Sprintf(format, args...))) // nowhere to report it
 }
 
 // noticeLacking names the blocks that a command has described although they lack results.

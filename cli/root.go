@@ -46,7 +46,7 @@ func Main() {
 		}
 		os.Exit(130)
 	}
-	fmt.Fprintln(os.Stderr, "kestrel:", err)
+	fmt.Fprintln(os.Stderr, "kestrel:", withoutEscapes(err.Error()))
 	os.Exit(1)
 }
 

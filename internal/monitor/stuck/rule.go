@@ -5,6 +5,7 @@
 package stuck
 
 import (
+	"cmp"
 	"math"
 
 	"valmont.example/kestrel/internal/monitor/gaps"
@@ -18,21 +19,31 @@ const (
 	oneChange = 0.5
 	// leastMissed is the fewest samples without a change that cast doubt on a busy board.
 	leastMissed = 8
+	// A board that was stuck is held to its usual rate for so many hits, since a dead board may have a little noise.
+	hitsToRelearn = 25
 )
 
 // Board follows how often a board's payload differs from one sample of events to the next.
 type Board struct {
 	gaps.Series
 	Stuck bool `json:"stuck,omitempty"`
+	// owed is how many more hits a board that was stuck must show before it may pass for a quieter one.
+	owed float64
 }
 
 // Add takes further samples. Any change ends a period in which the board was stuck.
 func (b *Board) Add(samples, changes int64) {
 	if b.Stuck && changes > 0 {
-		b.Resume()
+		b.Since, b.owed = 0, cmp.Or(b.owed, hitsToRelearn)
 		b.Stuck, samples = false, changes // the other samples are part of the gap, and would make a dead board pass for a quiet one
 	}
-	b.Series.Add(float64(samples), float64(changes)*oneChange)
+	hits := float64(changes) * oneChange
+	b.Series.Add(float64(samples), hits)
+	if b.owed > 0 && hits > 0 {
+		if b.owed = max(b.owed-hits, 0); b.owed == 0 {
+			b.Resume()
+		}
+	}
 }
 
 // NoteQuiet takes word that the board has changed outside the samples. That shows it to be live, but not how busy it is.
