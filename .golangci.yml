@@ -130,7 +130,7 @@ linters:
             - "**/internal/{readout,dispatch,farm,store,control,monitor}/**"
             - "**/internal/{node,storeclient,mirror,selection,proto,transport,format,util}/**"
             - "**/internal/site/*.go"
-            - "**/internal/site/{profile,yamlfile}/**"
+            - "**/internal/site/{profile,signalsums,yamlfile}/**"
             - "**/{event,feeder,detector,trigger}/*.go"
             - "!$test"
           deny:

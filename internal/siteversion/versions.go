@@ -141,6 +141,8 @@ var Steps = []Step{
 			"readout/follower": "A readout saves where it ended the fill that it has let go last, and whether it has lost its place. The previous program ignores that.",
 
 			"site/scenario": "A run's scenario has the checksums of its signal files.",
+
+			"site/signalsums": "It names the keys of those files and checksums.",
 		},
 	},
 	// The next site version goes here.

@@ -16,3 +16,5 @@ Having the boards report their sums would have spared control the files. It need
 **Tests.** `TestARunRecordsTheSignalFilesThatItStartsWith`, `TestARunsScenarioRefusesAReplacedSignalFile`, `TestBoardsPlayARunsSignalFileOrNothing` and `TestTheAuditComparesARunOnlyWithTheSignalFileThatItPlayed`.
 
 **Cost.** Control's nodes need the files, and the leader reads them at each start. The first fill after a replacement begins while the boards simulate their library again. If that outlasts `readout_buffer`, its first events are incomplete.
+
+Nodes may not import the scenario's package, so that none knows what is done to it. Control uses `site/signalsums`, which reads only the names of the files and their sums. That is the one thing that a node now knows of the synthetic detector.
