@@ -130,7 +130,7 @@ func (l *leader) saveHistograms() {
 }
 
 func (l *leader) askHistograms(_ caller, question nodeapi.HistogramQuestion) (nodeapi.HistogramAnswer, error) {
-	answer := nodeapi.HistogramAnswer{Menus: map[string]model.DeclaredHistograms{}, Runs: map[ids.Fill]model.RunStarts{}}
+	answer := nodeapi.HistogramAnswer{Menus: map[string]model.DeclaredHistograms{}, Runs: map[ids.Fill]model.RunStarts{}, Final: map[ids.Fill]model.FinalRuns{}}
 	for version, held := range question.Menus {
 		declared, err := l.histograms.Declared(version)
 		if err != nil && !errors.Is(err, rpc.ErrNotFound) && !errors.Is(err, rpc.ErrConflict) {
@@ -142,7 +142,7 @@ func (l *leader) askHistograms(_ caller, question nodeapi.HistogramQuestion) (no
 	if len(question.Fills) > 0 {
 		l.applyInTurn(&l.farmTurn, func(lg *ledger.Ledger, _ time.Time) {
 			for _, fill := range question.Fills {
-				answer.Runs[fill] = lg.RunStarts(fill)
+				answer.Runs[fill], answer.Final[fill] = lg.RunStarts(fill)
 			}
 		})
 	}

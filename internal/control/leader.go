@@ -94,7 +94,9 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 		return err
 	}
 	l.roster = newRoster(len(s.site.Nodes), time.Now())
-	l.histograms = histograms.NewBook(histograms.Config{Get: get, Menu: l.parseStored, Family: l.familyHistograms, Boards: s.site.Boards(), Log: s.log})
+	l.histograms = histograms.NewBook(histograms.Config{
+		Get: get, Menu: l.parseStored, Family: l.familyHistograms, Boards: s.site.Boards(), SiteVersion: l.siteVersion, Log: s.log,
+	})
 	lg.HearRevocations(s.revoked, time.Now())
 	defer l.apply(func(lg *ledger.Ledger, _ time.Time) { s.revoked, _ = lg.Revocations() })
 	if _, err := l.commitOnce(ctx, store); err != nil {

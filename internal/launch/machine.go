@@ -144,13 +144,17 @@ func (m *Machine) OwnOf(role site.Role) []site.Node {
 	return slices.DeleteFunc(slices.Clone(m.Own), func(n site.Node) bool { return n.Role != role })
 }
 
-// Close stops the nodes, and returns when all their processes are gone.
+// Close stops the nodes, and returns when all their processes are gone. Control goes last, since it takes the farm's last counts.
 func (m *Machine) Close() {
-	var wg sync.WaitGroup
-	for _, process := range m.Processes {
-		wg.Go(func() { process.Close(stopGrace) })
+	for _, control := range []bool{false, true} {
+		var wg sync.WaitGroup
+		for n, process := range m.Processes {
+			if (n.Role == site.Control) == control {
+				wg.Go(func() { process.Close(stopGrace) })
+			}
+		}
+		wg.Wait()
 	}
-	wg.Wait()
 	if m.Site == nil {
 		m.Boards.Kill()
 	}

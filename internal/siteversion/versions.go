@@ -122,14 +122,18 @@ var Steps = []Step{
 
 			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind.",
 
+			"monitor/histograms": "A run's histograms are in compressed pages, which its record lists. That record names the reports that it has counted, and how far each family of menus reaches, " +
+				"and a record lists the references. The previous program ignores those three, so they are not gated.",
+
 			"node/disks": "A place's note says where its proof lies, and has a twin and a stub. It names its machine, and when its twin was made. The previous program ignores them, so they are not gated.",
 
 			"offline/transfer/manifest": "A manifest names the edition of its flags, and the recipe of its tables.",
 
-			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs. " +
+			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The starts of runs have IDs, and say how far they are final. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs. " +
 				"A fill's figures count its flagged blocks. A list of runs for a program that speaks this version leaves out repeated detectors.",
 
-			"proto/nodeapi": "A store says whether its mount leaves no note on its machine. A readout says how long its backlog is. " +
+			"proto/nodeapi": "A report of histograms names its blocks, and says whether its node is stopping. The answer about them says which runs are final. " +
+				"A store says whether its mount leaves no note on its machine. A readout says how long its backlog is. " +
 				"Samples of the boards say which events they are from, and may have checksums and the results of searches. A report of blocks says whose feeders a stop waits for, and whether only spilled events are left, which may be waiting for room. The previous program can ignore all of that.",
 
 			"proto/rpc": "A client no longer asks a member that has refused it whether it leads.",

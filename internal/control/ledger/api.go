@@ -417,7 +417,7 @@ func (l *Ledger) PayloadRanges(number ids.Run) ([]model.PayloadRange, error) {
 	return l.queries.PayloadRanges(number)
 }
 
-func (l *Ledger) RunStarts(number ids.Fill) (starts model.RunStarts) {
+func (l *Ledger) RunStarts(number ids.Fill) (model.RunStarts, model.FinalRuns) {
 	return l.queries.RunStarts(number)
 }
 

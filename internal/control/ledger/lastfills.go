@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"valmont.example/kestrel/internal/control/ledger/timeline"
@@ -9,14 +10,20 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-// RunStarts says where each run of a fill begins. It is empty if there is no such fill.
-func (qu *queries) RunStarts(number ids.Fill) (starts model.RunStarts) {
-	if f := qu.fills.Get(number); f != nil {
-		for _, r := range f.Runs {
-			starts = append(starts, model.RunStart{Run: r.Number, Block: r.First})
-		}
+// RunStarts says where each run of a fill begins, and how far that is final. The list is empty if there is no such fill.
+func (qu *queries) RunStarts(number ids.Fill) (starts model.RunStarts, final model.FinalRuns) {
+	f := qu.fills.Get(number)
+	if f == nil || f.LastRun().Number > timeline.LastNumber(qu.fills.Announced()) { // the next leader may lack that run
+		return nil, final
 	}
-	return starts
+	for _, r := range f.Runs {
+		starts = append(starts, model.RunStart{Run: r.Number, Block: r.First, ID: r.Span().First})
+	}
+	starts[0].ID, final.BelowID = 0, f.Span().End
+	if !f.Ended { // `run next` and a stop take effect at blocks that the beam has yet to reach
+		final.BelowBlock = cmp.Or(f.TailFrom, math.MaxUint64)
+	}
+	return starts, final
 }
 
 // RunsOfLastFills describes the runs of the newest fills, fill by fill and oldest first. It leaves out late runs that began

@@ -43,7 +43,8 @@ func (w *work) sampleBoards(now time.Time) {
 	if now.Before(s.next) {
 		return
 	}
-	e := event.Event{Data: w.Job.Data, Offsets: w.Job.Offsets[rand.N(len(w.Job.Offsets)/boards)*boards:][:boards]}
+	at := rand.N(len(w.Job.Offsets) / boards)
+	e := event.Event{ID: w.Job.Range.First + uint64(at), Data: w.Job.Data, Offsets: w.Job.Offsets[at*boards:][:boards]}
 	read := s.histograms.FillBoards(w.menu, w.Job.Fill, w.Block, &e, fairBoards(w.Setting, w.startBoards(), boards))
 	s.next = now.Add(max(s.gap, time.Duration(read)*time.Second/sampledBytesPerS))
 }

@@ -1,43 +1,38 @@
 // Package histograms merges the farm's live histograms in control's leader, and keeps them for each run.
 //
-// Its records are committed beside the ledger's, which neither loads nor mirrors them. Each is JSON:
+// Its records are committed beside the ledger's, which neither loads nor mirrors them. Each is JSON. From site version 4 on,
+// those of runs are compressed with Zstandard.
 //
-//	~histograms/runs          the size of each run's record
-//	~histograms/run/N         a run's histograms
+//	~histograms/runs          the size of each run
+//	~histograms/references    the runs that are named as references, each with the last run that named it
+//	~histograms/run/N         the list of a run's histograms, and the reports that it has counted
+//	~histograms/run/N/PAGE    some of its histograms; at site version 3, the run's record has them all
 //	~histograms/menu/FAMILY   the histograms that a family of menus was given at site version 3; the ledger has later ones
 package histograms
 
 import (
-	"encoding/json"
-	"fmt"
+	"errors"
 	"log/slog"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"k8s.io/utils/lru"
 
+	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/menu"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 const (
-	// keyPrefix sorts after ledger.ColdPrefix.
-	keyPrefix = "~histograms/"
-	sizesKey  = keyPrefix + "runs"
-
 	// SavePeriod is how often [Book.Save] must be called.
 	SavePeriod = 250 * time.Millisecond
 	// savedPerSecond bounds the bytes that a run's counts add to the quorum's commits, until the gap between saves is longestGap.
 	savedPerSecond, longestGap = 100_000, 4 * time.Second
-	// KeptBytes bounds the records of all runs. The oldest are deleted first.
-	KeptBytes = 256 << 20
-	// mostLoaded is how many runs stay in memory when they have nothing to save.
-	mostLoaded = 16
 )
 
 // Config is what a Book needs.
@@ -49,8 +44,9 @@ type Config struct {
 	// Family returns the histograms that a [menu.Menu.Family] was last given in the ledger, and false if it never was.
 	Family func(family string) (model.FamilyHistograms, bool)
 	// Boards is how many the detector has.
-	Boards int
-	Log    *slog.Logger
+	Boards      int
+	SiteVersion func() siteversion.Version
+	Log         *slog.Logger
 }
 
 // Book holds the histograms for one term of control's leader. It is safe for concurrent use. It reads a record only when
@@ -64,26 +60,35 @@ type Book struct {
 	declared  *lru.Cache              // by declaredKey
 	edits     atomic.Uint64           // counts the calls of ForgetDeclared
 
-	mu      sync.Mutex
-	sizes   map[ids.Run]int // of the runs that are kept; nil until it has been read
-	runs    map[ids.Run]*run
-	reports map[string]lastReport // by node
-	uses    uint64                // counts the uses of runs
+	mu                sync.Mutex
+	sizes             map[ids.Run]int // of the runs that are kept; nil until it has been read
+	runs              map[ids.Run]*run
+	uses              uint64              // counts the uses of runs and pages
+	references        map[ids.Run]ids.Run // as they are stored; read with sizes
+	referencesChanged bool
 
 	// changing guards changes. It is held only briefly, since every commit takes it.
 	changing sync.Mutex
 	changes  Changes
 }
 
-type lastReport struct {
-	boot, number uint64
-	saves        []*save
-}
-
 // save stands for counts or declarations on their way to the quorum.
 type save struct{ done chan struct{} }
 
 func newSave() *save { return &save{make(chan struct{})} }
+
+// committed is true for a nil save.
+func (s *save) committed() bool {
+	if s == nil {
+		return true
+	}
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
+}
 
 // Saved is what must be committed before a caller is answered.
 type Saved []*save
@@ -120,7 +125,7 @@ func (c Changes) Committed() {
 func NewBook(c Config) *Book {
 	return &Book{
 		config: c, keptBytes: KeptBytes, declared: lru.New(mostDeclared), families: map[string]familyRecord{},
-		runs: map[ids.Run]*run{}, reports: map[string]lastReport{},
+		runs: map[ids.Run]*run{},
 	}
 }
 
@@ -146,39 +151,22 @@ func (b *Book) change(c Changes) {
 	b.changes.Deletes, b.changes.saves = append(b.changes.Deletes, c.Deletes...), append(b.changes.saves, c.saves...)
 }
 
-func encode(record any) []byte {
-	text, err := json.Marshal(record)
-	if err != nil {
-		panic(err) // the records are plain data, and their numbers finite
-	}
-	return text
-}
-
-// read reports whether there is a sound record. A damaged one counts as none, since histograms can be done without.
-func read[Record any](c Config, key string) (record Record, found bool, _ error) {
-	text, err := c.Get(key)
-	if err != nil || text == nil {
-		return record, false, err
-	}
-	if err := json.Unmarshal(text, &record); err != nil {
-		c.Log.Warn("a record of histograms is unreadable, and starts afresh", "key", key, "error", err)
-		return *new(Record), false, nil
-	}
-	return record, true, nil
-}
-
-func runKey(number ids.Run) string { return fmt.Sprint(keyPrefix, "run/", number) }
-
 func (b *Book) loadSizes() error {
 	if b.sizes != nil {
 		return nil
 	}
 	sizes, _, err := read[map[ids.Run]int](b.config, sizesKey)
-	if err == nil {
-		b.sizes = map[ids.Run]int{}
-		maps.Copy(b.sizes, sizes)
+	if err != nil {
+		return err
 	}
-	return err
+	references, _, err := read[map[ids.Run]ids.Run](b.config, referencesKey)
+	if err != nil {
+		return err
+	}
+	b.sizes, b.references = map[ids.Run]int{}, map[ids.Run]ids.Run{}
+	maps.Copy(b.sizes, sizes)
+	maps.Copy(b.references, references)
+	return nil
 }
 
 // load returns a run, which is empty if it has no histograms.
@@ -194,108 +182,168 @@ func (b *Book) load(number ids.Run) (*run, error) {
 				return nil, err
 			}
 		}
-		b.runs[number] = runOf(record)
+		b.runs[number] = runOf(number, record)
 	}
 	b.uses++
 	b.runs[number].used = b.uses
 	return b.runs[number], nil
 }
 
-// Add merges a farm node's counts, unless it has done so before.
-func (b *Book) Add(report nodeapi.HistogramReport, now time.Time) (Saved, error) {
-	menus := make([]*declaration, len(report.Parts))
-	for i, part := range report.Parts {
-		var err error
-		if menus[i], err = b.declaration(part.Menu); err != nil {
+// histogram returns nil if the run has none with that ID.
+func (b *Book) histogram(r *run, id histogram.ID) (*merged, error) {
+	f := r.forms[id]
+	if f == nil {
+		return nil, nil
+	}
+	p := r.pages[f.Page]
+	if p.histograms == nil {
+		record, _, err := read[pageRecord](b.config, pageKey(r.number, f.Page))
+		if err != nil {
 			return nil, err
 		}
+		p.restore(record)
+	}
+	if p.used = b.uses; p.histograms[id] == nil { // its record was damaged
+		delete(r.forms, id)
+	}
+	return p.histograms[id], nil
+}
+
+// Add merges a farm node's counts into each run that does not have them yet.
+func (b *Book) Add(report nodeapi.HistogramReport, now time.Time) (saves Saved, _ error) {
+	parts, err := b.open(report)
+	if err != nil {
+		return nil, err
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if last := b.reports[report.Node]; last.boot == report.Boot && last.number >= report.Number {
-		return last.saves, nil
-	}
-	var saves []*save
-	for i, part := range report.Parts {
-		r, err := b.load(part.Run)
-		if err != nil {
-			return nil, err // which ends the term
+	for i := range parts { // all that can fail comes first, since the node will repeat the whole report
+		if err := b.loadFor(&parts[i]); err != nil {
+			return nil, err
 		}
-		if err := r.add(part.Counts, menus[i], now); err != nil {
+	}
+	for _, p := range parts {
+		if last := p.to.reports[report.Node]; last.Boot == report.Boot && last.Number >= report.Number {
+			continue
+		}
+		if err := b.merge(p, now); err != nil {
 			b.config.Log.Warn("some of a node's counts are left out", "node", report.Node, "error", err)
 		}
-		if len(r.histograms) == 0 {
-			continue
-		} else if r.unsaved == nil {
-			r.unsaved, b.sizes[part.Run] = newSave(), max(b.sizes[part.Run], 1)
+		if len(p.to.forms) > 0 && p.to.unsaved == nil {
+			p.to.unsaved, b.sizes[p.Run] = newSave(), max(b.sizes[p.Run], 1)
 		}
-		saves = append(saves, r.unsaved)
+		b.noteReferences(p.declared, p.Run)
 	}
-	b.reports[report.Node] = lastReport{report.Boot, report.Number, saves}
+	for _, p := range parts {
+		r := p.to
+		if last := r.reports[report.Node]; last.Boot != report.Boot || last.Number < report.Number {
+			r.reports[report.Node] = reportNumber{report.Boot, report.Number}
+		}
+		if report.Leaving {
+			r.due = now
+		}
+		if r.unsaved != nil {
+			saves = append(saves, r.unsaved)
+		} else if r.saving != nil {
+			saves = append(saves, r.saving)
+		}
+	}
 	return saves, nil
+}
+
+// reportedPart is one part of a report, with what it takes to merge it.
+type reportedPart struct {
+	nodeapi.HistogramCounts
+	declared *declaration
+	entries  []histogram.Entry
+	to       *run
+}
+
+func (b *Book) open(report nodeapi.HistogramReport) (parts []reportedPart, _ error) {
+	for _, counts := range report.Parts {
+		declared, err := b.declaration(counts.Menu)
+		if err != nil {
+			return nil, err
+		}
+		entries, err := histogram.Entries(counts.Counts)
+		if err != nil {
+			b.config.Log.Warn("some of a node's counts are left out", "node", report.Node, "error", err)
+		}
+		parts = append(parts, reportedPart{HistogramCounts: counts, declared: declared, entries: entries})
+	}
+	return parts, nil
+}
+
+// loadFor brings a part's run into memory, with the pages that it adds to.
+func (b *Book) loadFor(p *reportedPart) (err error) {
+	p.to, err = b.load(p.Run)
+	for i := 0; i < len(p.entries) && err == nil; i++ {
+		_, err = b.histogram(p.to, p.entries[i].ID)
+	}
+	return err
+}
+
+// merge leaves out the counts of a histogram that was taken out of its menu before any had arrived.
+func (b *Book) merge(p reportedPart, now time.Time) (err error) {
+	r, given := p.to, form{Family: p.declared.family, Given: p.declared.given}
+	r.reach[given.Family] = max(r.reach[given.Family], p.Blocks.End)
+	for _, e := range p.entries {
+		spec := p.declared.specs[e.ID]
+		if r.forms[e.ID] == nil && spec == nil {
+			continue
+		} else if r.forms[e.ID] == nil {
+			r.place(e.ID, spec)
+		}
+		f := r.forms[e.ID]
+		h := r.pages[f.Page].histograms[e.ID]
+		if r.pages[f.Page].stored = false; spec != nil && r.compareAge(&given, f) >= 0 {
+			h.spec, f.Family, f.Given = *spec, given.Family, given.Given
+		}
+		err = errors.Join(err, h.add(e), r.latest(e.ID, len(h.cells), now).add(e))
+	}
+	return err
 }
 
 // Save adds to the Changes the runs that are due to be stored, and reports whether there were any.
 func (b *Book) Save(now time.Time) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	c := Changes{Puts: map[string][]byte{}}
+	c, grown := Changes{Puts: map[string][]byte{}}, false
 	for number, r := range b.runs {
-		if gap := min(time.Duration(b.sizes[number])*time.Second/savedPerSecond, longestGap); r.unsaved != nil && now.Sub(r.savedAt) >= gap {
-			record := encode(r.record())
-			c.Puts[runKey(number)], c.saves = record, append(c.saves, r.unsaved)
-			r.saving, r.unsaved, r.savedAt = r.unsaved, nil, now
-			// The list of sizes has an entry for every run, so it is stored again only when a run has grown by much.
-			if len(record) > b.sizes[number] {
-				b.sizes[number], c.Puts[sizesKey] = len(record)*9/8, nil
-			}
+		if r.unsaved == nil || now.Before(r.due) {
+			continue
 		}
+		r.saving, r.unsaved, c.saves = r.unsaved, nil, append(c.saves, r.unsaved)
+		// The list of sizes has an entry for every run, so it is stored again only when a run has grown by much.
+		if size := b.store(r, &c); size > b.sizes[number] {
+			b.sizes[number], grown = size*9/8, true
+		}
+		r.due = now.Add(min(time.Duration(r.written)*time.Second/savedPerSecond, longestGap))
 	}
-	if _, grown := c.Puts[sizesKey]; grown {
-		c.Deletes = b.deleteOldest()
+	if grown {
+		b.deleteOldest(&c)
 		c.Puts[sizesKey] = encode(b.sizes)
 	}
-	b.unload(now)
 	if len(c.saves) > 0 {
+		if b.referencesChanged {
+			c.Puts[referencesKey], b.referencesChanged = encode(b.references), false
+		}
 		b.change(c)
 	}
+	b.unload(now)
 	return len(c.saves) > 0
 }
 
-// deleteOldest keeps the records within their bound. It spares the runs that are being filled, and their references.
-func (b *Book) deleteOldest() (keys []string) {
-	total, spared := 0, map[ids.Run]bool{}
-	for _, bytes := range b.sizes {
-		total += bytes
+// store puts a run among the changes, in the form that the site's version allows, and returns its size.
+func (b *Book) store(r *run, c *Changes) (size int) {
+	var dropped int
+	if b.config.SiteVersion() >= siteversion.Fourth || r.paged {
+		dropped, size, r.paged = r.trimPages(b.keptBytes/2, c), r.storePages(c), true
+	} else {
+		dropped, size = r.trimWhole(), r.storeWhole(c)
 	}
-	for number, r := range b.runs {
-		spared[number] = spared[number] || !r.settled()
-		for _, h := range r.histograms {
-			spared[h.Spec.Reference] = spared[h.Spec.Reference] || !r.settled()
-		}
+	if dropped > 0 {
+		b.config.Log.Warn("a run has no room for the earliest forms of its histograms", "run", r.number, "deleted", dropped)
 	}
-	for _, number := range slices.Sorted(maps.Keys(b.sizes)) {
-		if total > b.keptBytes && !spared[number] {
-			keys, total = append(keys, runKey(number)), total-b.sizes[number]
-			delete(b.sizes, number)
-			delete(b.runs, number)
-		}
-	}
-	return keys
-}
-
-// unload frees the memory of the runs that were used longest ago.
-func (b *Book) unload(now time.Time) {
-	for _, r := range b.runs {
-		r.forgetOld(now)
-	}
-	if len(b.runs) <= mostLoaded {
-		return
-	}
-	byUse := slices.SortedFunc(maps.Keys(b.runs), func(x, y ids.Run) int { return int(b.runs[x].used) - int(b.runs[y].used) })
-	for _, number := range byUse[:len(byUse)-mostLoaded] {
-		if r := b.runs[number]; r.settled() && len(r.recent) == 0 {
-			delete(b.runs, number)
-		}
-	}
+	return size
 }

@@ -1,6 +1,7 @@
 package histograms
 
 import (
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // rig is a leader's book, with the quorum's records and the ledger's menus.
@@ -28,12 +30,16 @@ type rig struct {
 	version string
 	now     time.Time
 	reports uint64
+	site    siteversion.Version
+	block   uint64 // of the next report
+	written int    // by the last commit
 }
 
 const oneBin = "pt: {of: toy_particles, x: pt, bins: [1, 0, 1]}"
 
 func newRig(t *testing.T, histograms string) *rig {
 	r := &rig{t: t, records: map[string][]byte{}, menus: map[string]*menu.Menu{}, given: map[string]model.FamilyHistograms{}, now: time.Unix(1e9, 0)}
+	r.site = siteversion.Fourth
 	r.newLeader()
 	r.put(histograms)
 	return r
@@ -43,6 +49,7 @@ func (r *rig) newLeader() {
 	r.Book = NewBook(Config{
 		Get:  func(key string) ([]byte, error) { return r.records[key], nil },
 		Menu: func(version string) (*menu.Menu, error) { return r.menus[version], nil }, Log: slog.New(slog.DiscardHandler),
+		SiteVersion: func() siteversion.Version { return r.site },
 		Family: func(family string) (model.FamilyHistograms, bool) {
 			record, edited := r.given[family]
 			return record, edited
@@ -58,8 +65,10 @@ func (r *rig) must(err error) {
 }
 
 // put stores the toy menu with these histograms. The ledger keeps a version's first text.
-func (r *rig) put(histograms string) {
-	m := menutest.Parse(r.t, menutest.Text+"histograms: {"+histograms+"}")
+func (r *rig) put(histograms string) { r.putMenu(menutest.Text, histograms) }
+
+func (r *rig) putMenu(lines, histograms string) {
+	m := menutest.Parse(r.t, lines+"histograms: {"+histograms+"}")
 	if r.version = m.Version; r.menus[m.Version] == nil {
 		r.menus[m.Version] = m
 	}
@@ -75,6 +84,10 @@ func (r *rig) commit() {
 	r.Save(r.now)
 	c := r.Changes()
 	maps.Copy(r.records, c.Puts)
+	r.written = 0
+	for _, record := range c.Puts {
+		r.written += len(record)
+	}
 	for _, key := range c.Deletes {
 		delete(r.records, key)
 	}
@@ -90,7 +103,7 @@ func (r *rig) specs(version string) []histogram.Spec {
 
 // report has that many events, each of which is in the first bin of every histogram.
 func (r *rig) report(run ids.Run, events uint64) nodeapi.HistogramReport {
-	part := nodeapi.HistogramCounts{Run: run, Menu: r.version}
+	part := nodeapi.HistogramCounts{Run: run, Menu: r.version, Blocks: ids.One(r.block)}
 	for _, s := range r.specs(r.version) {
 		part.Counts = histogram.Append(part.Counts, s.ID(), events, 4*events, []uint64{0, events})
 	}
@@ -124,7 +137,7 @@ func (r *rig) want(q userapi.HistogramQuery, want string) {
 }
 
 func isCommitted(saved Saved) bool {
-	return !slices.ContainsFunc(saved, func(s *save) bool { return !(&run{saving: s}).settled() })
+	return !slices.ContainsFunc(saved, func(s *save) bool { return !s.committed() })
 }
 
 func TestCountsAreConfirmedOnlyOnceTheNextLeaderHasThem(t *testing.T) {
@@ -188,22 +201,6 @@ func TestRecentCountsAndReferences(t *testing.T) {
 	}
 }
 
-func TestTheOldestRunsAreDeletedButNotAReference(t *testing.T) {
-	r := newRig(t, "pt: {of: toy_particles, x: pt, bins: [1, 0, 1], reference: 2}")
-	for run := ids.Run(1); run <= 60; run++ {
-		r.add(r.report(run, 1))
-		r.commit()
-		r.keptBytes = 40 * r.sizes[run]
-	}
-	if len(r.runs) > mostLoaded {
-		t.Errorf("%d runs are in memory", len(r.runs))
-	}
-	r.newLeader()
-	if kept := r.find(userapi.HistogramQuery{}).Kept; len(kept) != 40 || kept[0] != 2 || kept[1] != 22 || len(r.records) != 41 {
-		t.Errorf("runs %v are kept, in %d records", kept, len(r.records))
-	}
-}
-
 func TestEligibleEventsAreKeptEvenIfAllWereSkipped(t *testing.T) {
 	r := newRig(t, oneBin)
 	skipped := r.report(1, 0)
@@ -219,4 +216,91 @@ func TestEligibleEventsAreKeptEvenIfAllWereSkipped(t *testing.T) {
 	if first.Events != 0 || first.Eligible != 9 || second.Eligible != 40 || second.Reference != nil {
 		t.Errorf("the runs have %+v and %+v", first, second)
 	}
+}
+
+func atEachSiteVersion(t *testing.T, histograms string, test func(*rig)) {
+	for _, version := range []siteversion.Version{siteversion.Third, siteversion.Fourth} {
+		t.Run(fmt.Sprint(version), func(t *testing.T) {
+			r := newRig(t, histograms)
+			r.site = version
+			test(r)
+		})
+	}
+}
+
+func TestANewLeaderCountsEachPartOfAReportOnce(t *testing.T) {
+	atEachSiteVersion(t, oneBin, func(r *rig) {
+		r.add(r.report(4, 1))
+		r.commit()
+		unanswered := r.report(3, 10)
+		unanswered.Parts = slices.Concat(unanswered.Parts, unanswered.Parts, r.report(4, 5).Parts)
+		r.add(unanswered)
+		r.runs[4].due = r.now.Add(time.Second) // so the leader commits only one of the two runs
+		r.commit()
+		r.newLeader()
+		r.want(userapi.HistogramQuery{Run: 4}, "pt 1 [0 1 0]")
+		r.add(unanswered)
+		r.want(userapi.HistogramQuery{Run: 3}, "pt 20 [0 20 0]")
+		r.want(userapi.HistogramQuery{Run: 4}, "pt 6 [0 6 0]")
+		unanswered.Boot++
+		r.add(unanswered)
+		r.want(userapi.HistogramQuery{Run: 4}, "pt 11 [0 11 0]")
+	})
+}
+
+func TestANodeThatIsLeavingDoesNotWaitForTheNextSave(t *testing.T) {
+	r := newRig(t, oneBin)
+	r.add(r.report(1, 1))
+	r.commit()
+	report := r.report(1, 1)
+	r.runs[1].due = r.now.Add(longestGap)
+	if r.add(report); r.Save(r.now) {
+		t.Fatal("a save was not due")
+	}
+	report.Leaving = true
+	if r.add(report); !r.Save(r.now) {
+		t.Error("the counts are not saved at once")
+	}
+}
+
+func otherLines(n int) string {
+	return strings.Replace(menutest.Text, "pt > 10", fmt.Sprint("pt > ", 11+n), 1)
+}
+
+func TestTheFormOfTheLatestBlocksHasThePlainName(t *testing.T) {
+	atEachSiteVersion(t, oneBin, func(r *rig) {
+		first := r.version
+		r.add(r.report(1, 1))
+		r.putMenu(otherLines(0), strings.Replace(oneBin, "[1,", "[2,", 1))
+		r.block = 5
+		r.add(r.report(1, 2))
+		backlog := r.report(1, 2)
+		r.want(userapi.HistogramQuery{}, "pt 2 [0 2 0 0], pt~1 1 [0 1 0]")
+		r.version, r.block, backlog.Node = first, 9, "farm-1"
+		r.add(r.report(1, 10))
+		r.add(backlog)
+		r.commit()
+		r.newLeader()
+		r.want(userapi.HistogramQuery{}, "pt 11 [0 11 0], pt~1 4 [0 4 0 0]")
+	})
+}
+
+func TestARunOfSiteVersionThreeGoesOnAfterTheUpgrade(t *testing.T) {
+	r := newRig(t, oneBin)
+	r.site = siteversion.Third
+	r.add(r.report(1, 10))
+	r.commit()
+	var old struct {
+		Histograms []struct{ Spec histogram.Spec }
+	}
+	if r.must(json.Unmarshal(r.records[runKey(1)], &old)); len(old.Histograms) != 1 || len(r.records) != 2 {
+		t.Fatalf("the previous program finds %+v, in %d records", old, len(r.records))
+	}
+	r.site = siteversion.Fourth
+	r.newLeader()
+	r.put(oneBin + ", sum: {of: toy_sum, x: sum, bins: [1, 0, 1]}")
+	r.add(r.report(1, 1))
+	r.commit()
+	r.newLeader()
+	r.want(userapi.HistogramQuery{}, "pt 11 [0 11 0], sum 1 [0 1 0]")
 }

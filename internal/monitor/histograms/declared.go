@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/boardwatch"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -31,8 +32,10 @@ type declaredKey struct {
 // declaration is the histograms of one menu.
 type declaration struct {
 	model.DeclaredHistograms
-	given time.Time
-	specs map[histogram.ID]*histogram.Spec
+	family     string
+	given      time.Time
+	references []ids.Run
+	specs      map[histogram.ID]*histogram.Spec
 }
 
 // Declared returns the histograms of a stored menu. The version must be whole, and without payloads.
@@ -66,7 +69,7 @@ func (b *Book) declaration(version string) (*declaration, error) {
 		}
 		record = model.FamilyHistograms(earlier)
 	}
-	d := &declaration{given: record.Given, specs: map[histogram.ID]*histogram.Spec{}}
+	d := &declaration{family: m.Family(), given: record.Given, specs: map[histogram.ID]*histogram.Spec{}}
 	if len(record.Watch) > 0 {
 		if watch, err := menu.ParseWatch(record.Watch); err != nil {
 			b.config.Log.Warn("this program cannot read a menu's histograms", "menu", version, "error", err)
@@ -81,6 +84,9 @@ func (b *Book) declaration(version string) (*declaration, error) {
 	}
 	for i := range d.Specs {
 		d.specs[d.Specs[i].ID()] = &d.Specs[i]
+		if reference := d.Specs[i].Reference; reference != 0 && !slices.Contains(d.references, reference) {
+			d.references = append(d.references, reference)
+		}
 	}
 	sum := sha256.Sum256(encode(d.DeclaredHistograms))
 	d.Edition = hex.EncodeToString(sum[:8])

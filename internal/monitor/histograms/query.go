@@ -46,13 +46,27 @@ func (b *Book) Find(q userapi.HistogramQuery, now time.Time) (found model.RunHis
 		found.Span = now.Sub(r.recent[first].began)
 	}
 	found.Matching = len(named)
-	for _, name := range slices.Sorted(maps.Keys(named))[:min(len(named), cmp.Or(q.Limit, len(named)))] {
+	names, numbers := slices.Sorted(maps.Keys(named))[:min(len(named), cmp.Or(q.Limit, len(named)))], 0
+	for _, name := range names {
+		numbers += r.forms[named[name]].Numbers
+	}
+	if numbers > loadedNumbers {
+		return found, rpc.ErrInvalid.With("these %d histograms of run %d have %d bins and edges, and one answer may have %d; name fewer of them",
+			len(names), found.Run, numbers, loadedNumbers)
+	}
+	for _, name := range names {
 		id := named[name]
-		c := r.histograms[id].counts
-		if c.cells = slices.Clone(c.cells); q.Recent > 0 {
-			c = r.since(id, from)
+		counted, err := b.histogram(r, id)
+		if err != nil {
+			return found, err
+		} else if counted == nil {
+			continue
 		}
-		h := model.Histogram{Spec: r.histograms[id].Spec, Events: c.events, Eligible: c.eligible, Cells: c.cells}
+		c := counted.counts
+		if c.cells = slices.Clone(c.cells); q.Recent > 0 {
+			c = r.since(id, len(c.cells), from)
+		}
+		h := model.Histogram{Spec: counted.spec, Events: c.events, Eligible: c.eligible, Cells: c.cells}
 		if h.Spec.Name = name; q.Compare {
 			if h.Reference, err = b.reference(cmp.Or(q.Reference, h.Spec.Reference, previous), id); err != nil {
 				return found, err
@@ -81,7 +95,9 @@ func (b *Book) WithAlarms(number ids.Run, version string) (found []model.Histogr
 			continue
 		}
 		h, id := model.Histogram{Spec: s, Cells: make([]uint64, s.Cells())}, s.ID()
-		if counted := r.histograms[id]; counted != nil {
+		if counted, err := b.histogram(r, id); err != nil {
+			return nil, err
+		} else if counted != nil {
 			h.Events = counted.events
 			copy(h.Cells, counted.cells)
 		}
@@ -115,7 +131,7 @@ func check(q userapi.HistogramQuery) error {
 func (r *run) named(patterns []string) map[string]histogram.ID {
 	named, forms := map[string]histogram.ID{}, map[string]int{}
 	for _, id := range r.newestFirst() {
-		name := r.histograms[id].Spec.Name
+		name := r.forms[id].Name
 		if forms[name]++; forms[name] > 1 {
 			name = fmt.Sprint(name, "~", forms[name]-1)
 		}
@@ -136,8 +152,12 @@ func (b *Book) reference(number ids.Run, id histogram.ID) (*model.ReferenceHisto
 		return nil, nil
 	}
 	r, err := b.load(number)
-	if err != nil || r.histograms[id] == nil || r.histograms[id].events == 0 {
+	if err != nil {
 		return nil, err
 	}
-	return &model.ReferenceHistogram{Run: number, Events: r.histograms[id].events, Cells: slices.Clone(r.histograms[id].cells)}, nil
+	h, err := b.histogram(r, id)
+	if h == nil || h.events == 0 {
+		return nil, err
+	}
+	return &model.ReferenceHistogram{Run: number, Events: h.events, Cells: slices.Clone(h.cells)}, nil
 }

@@ -2,36 +2,64 @@ package histograms
 
 import (
 	"cmp"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
 )
 
 const (
 	// LongestRecent is how far back recent counts go, and RecentStep how finely they are divided in time.
 	LongestRecent, RecentStep = time.Minute, 5 * time.Second
-	// A run has room for the histograms of this many menus that each have as many as they may.
-	menusInRun = 4
+	// pageNumbers is the [numbersIn] up to which histograms share a page. It bounds what a save writes of those that are no
+	// longer filled.
+	pageNumbers = 1 << 15
 )
 
-// run is the histograms of one run.
+// run is the histograms of one run. It lists all of them, and has their specs and counts in pages, which are stored and
+// loaded one by one. So an earlier form of an edited histogram costs neither memory nor commits.
 type run struct {
-	histograms map[histogram.ID]*merged
-	recent     []step // oldest first
-	used       uint64
+	number ids.Run
+	forms  map[histogram.ID]*form
+	pages  map[int]*page
+	// reach has, for each family of menus, the end of the last block that was counted under it.
+	reach map[string]uint64
+	// reports has each node's last one that has added to the run. It is stored with the counts, so no leader adds one twice.
+	reports map[string]reportNumber
+	recent  []step // oldest first
+	used    uint64
+	paged   bool // it is stored in the form of site version 4
 
-	unsaved, saving *save // for the counts that Save has not yet taken, and for those that it took last
-	savedAt         time.Time
+	unsaved, saving *save     // for the counts that Save has not yet taken, and for those that it took last
+	due             time.Time // for the next save
+	written         int       // the bytes of the last save
 }
 
-// described is a histogram without its counts.
-type described struct {
-	Spec histogram.Spec `json:"spec"`
-	// Given is when a menu with this histogram was last stored.
-	Given time.Time `json:"given,omitzero"`
+// form is a histogram with one choice of bins, cuts and events.
+type form struct {
+	Name string `json:"name"`
+	Page int    `json:"page"`
+	// Numbers is its [numbersIn].
+	Numbers int `json:"numbers"`
+	// Family is that of the run's latest menu with this form, and Given is when that family was given it.
+	Family string    `json:"family"`
+	Given  time.Time `json:"given,omitzero"`
+}
+
+type reportNumber struct {
+	Boot   uint64 `json:"boot"`
+	Number uint64 `json:"number"`
+}
+
+type page struct {
+	histograms map[histogram.ID]*merged // nil unless it is in memory
+	numbers    int                      // of those
+	used       uint64
+	length     int   // of its JSON, when it was last stored
+	stored     bool  // it has not changed since then
+	saving     *save // by which it was stored, in this term
 }
 
 type counts struct {
@@ -40,7 +68,7 @@ type counts struct {
 }
 
 type merged struct {
-	described
+	spec histogram.Spec
 	counts
 }
 
@@ -50,97 +78,65 @@ type step struct {
 	counts map[histogram.ID]*counts
 }
 
-// runRecord is a run as it is stored.
-type runRecord struct {
-	Histograms []described `json:"histograms"`
-	// Counts is encoded as package histogram says.
-	Counts []byte `json:"counts"`
+// numbersIn measures a histogram's memory. It counts the cells and the listed edges.
+func numbersIn(s *histogram.Spec) int {
+	numbers := s.Cells()
+	for _, axis := range s.Axes {
+		numbers += len(axis.Uneven)
+	}
+	return numbers
 }
 
-func runOf(record runRecord) *run {
-	r := &run{histograms: map[histogram.ID]*merged{}}
-	for _, d := range record.Histograms {
-		r.histograms[d.Spec.ID()] = &merged{d, counts{cells: make([]uint64, d.Spec.Cells())}}
-	}
-	entries, _ := histogram.Entries(record.Counts) // the quorum checks its records' sums
-	for _, e := range entries {
-		if h := r.histograms[e.ID]; h != nil {
-			_ = h.add(e)
-		}
-	}
-	return r
+func (p *page) add(id histogram.ID, s *histogram.Spec) *merged {
+	p.histograms[id], p.numbers = &merged{*s, counts{cells: make([]uint64, s.Cells())}}, p.numbers+numbersIn(s)
+	return p.histograms[id]
 }
 
-func (r *run) record() (record runRecord) {
-	for _, id := range slices.Sorted(maps.Keys(r.histograms)) {
-		h := r.histograms[id]
-		record.Histograms, record.Counts = append(record.Histograms, h.described), histogram.Append(record.Counts, id, h.events, h.eligible, h.cells)
+// place gives a new form an empty histogram, in the last page if that is in memory and has room.
+func (r *run) place(id histogram.ID, s *histogram.Spec) *merged {
+	last := 0
+	for at := range r.pages {
+		last = max(last, at)
 	}
-	return record
+	if p := r.pages[last]; p == nil || p.histograms == nil || p.numbers+numbersIn(s) > pageNumbers {
+		last++
+		r.pages[last] = &page{histograms: map[histogram.ID]*merged{}}
+	}
+	r.forms[id], r.pages[last].stored = &form{Name: s.Name, Page: last, Numbers: numbersIn(s)}, false
+	return r.pages[last].add(id, s)
 }
 
 // settled reports whether the quorum has all of the run's counts.
-func (r *run) settled() bool {
-	if r.unsaved != nil || r.saving == nil {
-		return r.unsaved == nil
-	}
-	select {
-	case <-r.saving.done:
-		return true
-	default:
-		return false
-	}
-}
+func (r *run) settled() bool { return r.unsaved == nil && r.saving.committed() }
 
 func (c *counts) add(e histogram.Entry) error {
 	c.events, c.eligible = c.events+e.Events, c.eligible+e.Eligible
 	return e.AddTo(c.cells)
 }
 
-// add merges a node's counts. It leaves out those of a histogram that was taken out of its menu before any had arrived.
-func (r *run) add(encoded []byte, from *declaration, now time.Time) error {
-	entries, err := histogram.Entries(encoded)
-	if len(r.recent) == 0 || now.Sub(r.recent[len(r.recent)-1].began) >= RecentStep {
-		r.recent = append(r.recent, step{now, map[histogram.ID]*counts{}})
-	}
-	latest, grown := r.recent[len(r.recent)-1].counts, false
-	for _, e := range entries {
-		h, spec := r.histograms[e.ID], from.specs[e.ID]
-		if h == nil && spec == nil {
-			continue
-		} else if h == nil {
-			h = &merged{counts: counts{cells: make([]uint64, spec.Cells())}}
-			r.histograms[e.ID], grown = h, true
-		}
-		if spec != nil && !from.given.Before(h.Given) {
-			h.described = described{*spec, from.given}
-		}
-		if latest[e.ID] == nil {
-			latest[e.ID] = &counts{cells: make([]uint64, len(h.cells))}
-		}
-		err = errors.Join(err, h.add(e), latest[e.ID].add(e))
-	}
-	if grown {
-		r.trim()
-	}
-	return err
+// compareAge is positive if the run has had the first form later than the second. That goes by the blocks of their menus,
+// since a switch by version stores no file, and a backlog brings an old menu's counts late.
+func (r *run) compareAge(a, b *form) int {
+	return cmp.Or(cmp.Compare(r.reach[a.Family], r.reach[b.Family]), a.Given.Compare(b.Given))
 }
 
-// newestFirst lists the histograms by when they were declared.
+// newestFirst lists the forms by compareAge.
 func (r *run) newestFirst() []histogram.ID {
-	return slices.SortedFunc(maps.Keys(r.histograms), func(a, b histogram.ID) int {
-		return cmp.Or(r.histograms[b].Given.Compare(r.histograms[a].Given), cmp.Compare(a, b))
+	return slices.SortedFunc(maps.Keys(r.forms), func(a, b histogram.ID) int {
+		return cmp.Or(r.compareAge(r.forms[b], r.forms[a]), cmp.Compare(a, b))
 	})
 }
 
-// trim drops the histograms that were declared longest ago, if the run has no room for them.
-func (r *run) trim() {
-	cells := 0
-	for i, id := range r.newestFirst() {
-		if cells += len(r.histograms[id].cells); i >= menusInRun*histogram.MaxHistograms || cells > menusInRun*histogram.MaxCells {
-			delete(r.histograms, id)
-		}
+// latest returns a histogram's counts in the present step.
+func (r *run) latest(id histogram.ID, cells int, now time.Time) *counts {
+	if len(r.recent) == 0 || now.Sub(r.recent[len(r.recent)-1].began) >= RecentStep {
+		r.recent = append(r.recent, step{now, map[histogram.ID]*counts{}})
 	}
+	latest := r.recent[len(r.recent)-1].counts
+	if latest[id] == nil {
+		latest[id] = &counts{cells: make([]uint64, cells)}
+	}
+	return latest[id]
 }
 
 func (r *run) forgetOld(now time.Time) {
@@ -148,8 +144,8 @@ func (r *run) forgetOld(now time.Time) {
 }
 
 // since adds up the steps that began no earlier than a time.
-func (r *run) since(id histogram.ID, from time.Time) counts {
-	sum := counts{cells: make([]uint64, len(r.histograms[id].cells))}
+func (r *run) since(id histogram.ID, cells int, from time.Time) counts {
+	sum := counts{cells: make([]uint64, cells)}
 	for _, s := range r.recent {
 		if c := s.counts[id]; c != nil && !s.began.Before(from) {
 			sum.events, sum.eligible = sum.events+c.events, sum.eligible+c.eligible

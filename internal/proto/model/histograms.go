@@ -54,23 +54,32 @@ type RunHistograms struct {
 	Kept []ids.Run `json:"kept"`
 }
 
-// RunStart is the block of its fill with which a run begins.
+// RunStart is the block of its fill with which a run begins, and its first ID once that block is known.
 type RunStart struct {
 	Run   ids.Run `json:"run"`
 	Block uint64  `json:"block"`
+	ID    uint64  `json:"id,omitempty"`
 }
 
 // RunStarts lists the runs of one fill, in order.
 type RunStarts []RunStart
 
-// RunOf returns the run that has one of the fill's blocks, or 0 if the list is empty.
-func (s RunStarts) RunOf(block uint64) (run ids.Run) {
+// FinalRuns says which of a fill's events are in their runs for good. Any other may yet go to a tail or a late run.
+type FinalRuns struct {
+	// BelowID is the end of the known blocks. Their events go by ID, since a late run can begin within a block.
+	BelowID uint64 `json:"below_id,omitempty"`
+	// BelowBlock is for the other events, which go by the block that the boards have marked.
+	BelowBlock uint64 `json:"below_block,omitempty"`
+}
+
+// Locate returns the run that has one of the fill's events, and the event's block in that run. The run is 0 unless it is final.
+func (s RunStarts) Locate(block, id uint64, final FinalRuns) (run ids.Run, blockInRun uint64) {
 	for _, start := range s {
-		if start.Block <= block {
-			run = start.Run
+		if id < final.BelowID && start.ID <= id || id >= final.BelowID && block < final.BelowBlock && start.Block <= block {
+			run, blockInRun = start.Run, block-min(start.Block, block)
 		}
 	}
-	return run
+	return run, blockInRun
 }
 
 // FileHistograms is the histograms of a menu's file, which are no part of its version. Storing the file returns them. A start,

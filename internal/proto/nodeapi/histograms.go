@@ -2,6 +2,7 @@ package nodeapi
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -30,6 +31,17 @@ type HistogramAnswer struct {
 	// Menus has only those whose edition differs from the node's.
 	Menus map[string]model.DeclaredHistograms `json:"menus,omitempty"`
 	Runs  map[ids.Fill]model.RunStarts        `json:"runs,omitempty"`
+	// Final has each fill of Runs, unless the leader's program is from before site version 4.
+	Final map[ids.Fill]model.FinalRuns `json:"final,omitempty"`
+}
+
+// Locate is [model.RunStarts.Locate] for one of the question's fills.
+func (a *HistogramAnswer) Locate(fill ids.Fill, block, id uint64) (run ids.Run, blockInRun uint64) {
+	final, told := a.Final[fill]
+	if !told {
+		final.BelowBlock = math.MaxUint64
+	}
+	return a.Runs[fill].Locate(block, id, final)
 }
 
 // HistogramReport has the counts that a farm node has made since its last report.
@@ -39,12 +51,16 @@ type HistogramReport struct {
 	Boot   uint64            `json:"boot"`
 	Number uint64            `json:"number"`
 	Parts  []HistogramCounts `json:"parts"`
+	// Leaving means that the node is stopping, and cannot wait for the next save that is due.
+	Leaving bool `json:"leaving,omitempty"`
 }
 
-// HistogramCounts is what a node has counted in one run, under one menu.
+// HistogramCounts is what one of a node's stages has counted in one run, under one menu.
 type HistogramCounts struct {
 	Run  ids.Run `json:"run"`
 	Menu string  `json:"menu"`
+	// Blocks reaches from the first to the last of the run's blocks that have added to the counts.
+	Blocks ids.Range `json:"blocks,omitzero"`
 	// Counts is encoded as package histogram says.
 	Counts []byte `json:"counts"`
 }

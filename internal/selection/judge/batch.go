@@ -46,6 +46,7 @@ type Batch struct {
 	usedWorker bool                        // that worker has judged other events, so its failures count for nothing
 	repeated   bool                        // the events have been counted before
 	blocks     []uint64                    // unless empty, each event's block, in place of Block
+	stream     uint64                      // differs for each call of a pool's pipelines
 	fatal      parcel.Set                  // instances that fail without running
 	examine    []func(*menu.Evaluator)     // unless empty, each event's [Case.Examine]
 	onProbe    func(longest time.Duration) // unless nil, gets the time of each judgement alone

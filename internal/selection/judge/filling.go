@@ -23,7 +23,8 @@ const (
 
 // filling is the entries that a lane has made, and has not yet added to the node's counts.
 type filling struct {
-	place    // its filler is nil while the lane fills nothing
+	place           // its filler is nil while the lane fills nothing
+	id       uint64 // of the last event
 	entries  menu.Entries
 	eligible []uint32
 	spent    bool // the stage is beyond its budget, so its events are only counted as eligible
@@ -36,7 +37,7 @@ func (l *lane) beginFilling() {
 		return
 	}
 	if filler, stage := h.fillerOf(j.Menu), 1+j.countedStage(); filler != nil && filler.Fills(stage) {
-		f.place, f.spent = place{filler, j.Menu.BaseVersion(), stage, j.Fill, j.Block}, !h.mayFill(stage)
+		f.place, f.spent = place{filler, j.Menu.BaseVersion(), stage, j.Fill, j.Block, j.stream}, !h.mayFill(stage)
 	}
 }
 
@@ -50,6 +51,7 @@ func (l *lane) fill(e *entry) {
 		l.endFilling()
 		f.block, f.spent = block, !h.mayFill(f.stage)
 	}
+	f.id = j.IDs[e.index]
 	if f.eligible = f.filler.AppendEligible(f.eligible, f.stage, l.evaluator); f.spent {
 		return
 	}
@@ -63,7 +65,7 @@ func (l *lane) fill(e *entry) {
 
 func (l *lane) endFilling() {
 	if f := &l.filling; f.entries.Work+len(f.eligible) > 0 {
-		l.config.Histograms.add(f.place, f.eligible, f.entries.Places)
+		l.config.Histograms.add(f.place, f.id, f.eligible, f.entries.Places)
 		l.config.Histograms.charge(f.stage, f.entries.Work)
 		f.entries, f.eligible = menu.Entries{Places: f.entries.Places[:0]}, f.eligible[:0]
 	}
@@ -89,13 +91,14 @@ func (l *lane) offerAside(i int, wanted menu.Aside, to place) {
 		}
 		reuse = h.copies
 	}
+	id := j.IDs[i]
 	h.offer(sideCase{reuse: reuse, Case: Case{
-		Stored: parcel.Stored{ID: j.IDs[i], Data: e.AppendTo(slices.Grow(room[:0], size))}, Fill: j.Fill, Boards: j.Boards, Setting: j.Setting,
+		Stored: parcel.Stored{ID: id, Data: e.AppendTo(slices.Grow(room[:0], size))}, Fill: j.Fill, Boards: j.Boards, Setting: j.Setting,
 		Menu: to.filler.Watch.Menu.WithPayloads(j.Menu.Payloads),
 		Examine: func(ev *menu.Evaluator) {
 			entries := wanted.Entries(ev)
 			h.charge(to.stage, entries.Work)
-			if h.add(to, nil, entries.Places); !ev.Waiting() && ev.Failure() != nil {
+			if h.add(to, id, nil, entries.Places); !ev.Waiting() && ev.Failure() != nil {
 				h.failures.Do(func() {
 					slog.Warn("a histogram's algorithm fails on the side, so its events are skipped", "cause", ev.Failure())
 				})

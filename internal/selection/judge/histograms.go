@@ -1,7 +1,7 @@
 package judge
 
 import (
-	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -20,8 +20,8 @@ import (
 const (
 	// mostWatched is how many menus a node fills histograms for at a time.
 	mostWatched = 2 * menu.CachedMenus
-	// mostParts bounds the blocks whose counts are kept apart while they wait for control. A further block joins the nearest.
-	mostParts = 32
+	// declarationWait is how long stage two waits for control to declare the histograms of a menu that is new to the node.
+	declarationWait = 5 * time.Second
 	// workPerWorker is the [menu.Entries.Work] that a stage may do in a second for each worker. That takes about 2% of its time.
 	workPerWorker = 2_000_000
 )
@@ -37,8 +37,9 @@ type Histograms struct {
 	failures rate.Sometimes   // paces the log
 
 	mu      sync.Mutex
-	watched []*watched // the most recently used is last
-	parts   []*part
+	watched []*watched      // the most recently used is last
+	parts   map[place]*part // see counts.go
+	bytes   int             // of the parts
 }
 
 // watched is a menu, without payloads, and the histograms that control has declared for it.
@@ -46,20 +47,9 @@ type watched struct {
 	menu    *menu.Menu
 	edition string
 	filler  *menu.Filler // nil until there are any
-}
-
-// place says to which counts an event adds.
-type place struct {
-	filler *menu.Filler
-	menu   string
-	stage  int // 1 or 2
-	fill   ids.Fill
-	block  uint64
-}
-
-type part struct {
-	place
-	counts []uint64
+	// awaited ends with the first declaration, or after declarationWait.
+	awaited  context.Context
+	declared context.CancelFunc
 }
 
 // NewHistograms is for a node with that many workers. The host must serve nothing else, so that no algorithm which only a
@@ -69,7 +59,7 @@ func NewHistograms(host *engine.Host, workers int) *Histograms {
 		sideWorker: sideWorker{
 			host: host, workers: workers, priority: engine.AlwaysIdle, next: make(chan sideCase, asideQueue), benched: map[benchedInstance]time.Time{},
 		},
-		NewMenu: pace.NewWakeUp(), copies: make(chan []byte, asideQueue), failures: rate.Sometimes{Interval: time.Minute},
+		NewMenu: pace.NewWakeUp(), copies: make(chan []byte, asideQueue), failures: rate.Sometimes{Interval: time.Minute}, parts: map[place]*part{},
 	}
 	for stage := range h.budgets {
 		h.budgets[stage] = rate.NewLimiter(rate.Limit(workers*workPerWorker), workers*workPerWorker)
@@ -84,16 +74,32 @@ func (h *Histograms) fillerOf(m *menu.Menu) *menu.Filler {
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	var w *watched
+	return h.watch(m).filler
+}
+
+// awaitDeclared keeps a node that has just started from judging a backlog before it knows what to count. The beam never waits.
+func (h *Histograms) awaitDeclared(ctx context.Context, b *Batch) {
+	h.mu.Lock()
+	awaited := h.watch(b.Menu).awaited
+	h.mu.Unlock()
+	for awaited.Err() == nil && ctx.Err() == nil {
+		b.showProgress()
+		pace.Sleep(awaited, progressPeriod)
+	}
+}
+
+// watch notes a use of a menu. The caller holds mu.
+func (h *Histograms) watch(m *menu.Menu) (w *watched) {
 	if at := h.find(m.BaseVersion()); at >= 0 {
 		w = h.watched[at]
 		h.watched = slices.Delete(h.watched, at, at+1)
 	} else {
 		w, h.watched = &watched{menu: m}, slices.Delete(h.watched, 0, max(len(h.watched)+1-mostWatched, 0))
+		w.awaited, w.declared = context.WithTimeout(context.Background(), declarationWait)
 		h.NewMenu.Ask()
 	}
 	h.watched = append(h.watched, w)
-	return w.filler
+	return w
 }
 
 func (h *Histograms) find(version string) int {
@@ -114,7 +120,7 @@ func (h *Histograms) Menus() map[string]string {
 // Declare gives one of the Menus its histograms. If it fails, the menu has none until another edition is declared.
 func (h *Histograms) Declare(version, edition string, specs []histogram.Spec, watchText []byte) (err error) {
 	h.mu.Lock()
-	w := &watched{}
+	w := &watched{declared: func() {}}
 	if at := h.find(version); at >= 0 {
 		w = h.watched[at]
 	}
@@ -130,6 +136,7 @@ func (h *Histograms) Declare(version, edition string, specs []histogram.Spec, wa
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	w.edition, w.filler = edition, filler
+	w.declared()
 	return err
 }
 
@@ -142,85 +149,13 @@ func (h *Histograms) charge(stage, work int) {
 	budget.ReserveN(time.Now(), min(work, budget.Burst()))
 }
 
-func (h *Histograms) add(to place, eligible, entries []uint32) {
-	if len(eligible)+len(entries) == 0 {
-		return
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if p := h.partFor(to); p != nil {
-		for _, entry := range slices.Concat(eligible, entries) {
-			p.counts[entry]++
-		}
-	}
-}
-
-// FillBoards enters one event in the built-in histograms of the boards, as [menu.Filler.Boards] does.
+// FillBoards enters one event in the built-in histograms of the boards, as [menu.Filler.Boards] does. It must have its ID.
 func (h *Histograms) FillBoards(m *menu.Menu, fill ids.Fill, block uint64, e *event.Event, fair parcel.Set) (read int) {
 	filler := h.fillerOf(m)
 	if filler == nil {
 		return 0
 	}
 	entries, read := filler.Boards(e, fair)
-	h.add(place{filler, m.BaseVersion(), 1, fill, block}, nil, entries)
+	h.add(place{filler, m.BaseVersion(), 1, fill, block, 0}, e.ID, nil, entries)
 	return read
-}
-
-// partFor returns nil if there is no room for a place's counts.
-func (h *Histograms) partFor(to place) (nearest *part) {
-	distance := func(p *part) uint64 { return max(p.block, to.block) - min(p.block, to.block) }
-	for _, p := range h.parts {
-		if p.filler == to.filler && p.fill == to.fill && (nearest == nil || distance(p) < distance(nearest)) {
-			nearest = p
-		}
-	}
-	if nearest != nil && (distance(nearest) == 0 || len(h.parts) >= mostParts) || len(h.parts) >= 2*mostParts {
-		return nearest
-	}
-	h.parts = append(h.parts, &part{to, make([]uint64, to.filler.Size)})
-	return h.parts[len(h.parts)-1]
-}
-
-// Gathered is the counts that a node has made, by block.
-type Gathered []*part
-
-// Take returns the counts that have been made since the last call.
-func (h *Histograms) Take() (taken Gathered) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	taken, h.parts = h.parts, nil
-	return taken
-}
-
-// Fills lists the fills that the counts are of.
-func (g Gathered) Fills() (fills []ids.Fill) {
-	for _, p := range g {
-		fills = append(fills, p.fill)
-	}
-	slices.Sort(fills)
-	return slices.Compact(fills)
-}
-
-// ByRun adds up the blocks of each run, and gives the encoded sum for each menu to send. It drops the blocks for which runOf
-// returns 0. It may be called only once.
-func (g Gathered) ByRun(runOf func(fill ids.Fill, block uint64) ids.Run, send func(run ids.Run, menu string, counts []byte)) {
-	type key struct {
-		filler *menu.Filler
-		run    ids.Run
-	}
-	sums := map[key]*part{}
-	for _, p := range g {
-		k := key{p.filler, runOf(p.fill, p.block)}
-		if sums[k] = cmp.Or(sums[k], p); sums[k] != p {
-			sum := sums[k].counts
-			for i, count := range p.counts {
-				sum[i] += count
-			}
-		}
-	}
-	for k, sum := range sums {
-		if k.run != 0 {
-			send(k.run, sum.menu, k.filler.Encode(nil, sum.counts))
-		}
-	}
 }

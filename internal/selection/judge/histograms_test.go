@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -69,12 +71,15 @@ func (r *watchedRig) bothStages(events ...toy) []parcel.Outcome {
 	return out
 }
 
+func runOfItsOwn(_ ids.Fill, block, _ uint64) (ids.Run, uint64) { return ids.Run(block + 1), 0 }
+
 func (r *watchedRig) countsOf(run ids.Run, name string) []uint64 {
-	r.histograms.Take().ByRun(func(_ ids.Fill, block uint64) ids.Run { return ids.Run(block + 1) }, func(run ids.Run, _ string, counts []byte) {
-		entries, _ := histogram.Entries(counts)
+	sums, _ := r.histograms.Take().ByRun(runOfItsOwn)
+	for _, sum := range sums {
+		entries, _ := histogram.Entries(sum.Counts)
 		for _, e := range entries {
 			spec := r.specs[slices.IndexFunc(r.specs, func(s histogram.Spec) bool { return s.ID() == e.ID })]
-			key := fmt.Sprint(run, spec.Name)
+			key := fmt.Sprint(sum.Run, spec.Name)
 			if r.counts[key] == nil {
 				r.counts[key] = make([]uint64, 1+spec.Cells())
 			}
@@ -82,7 +87,7 @@ func (r *watchedRig) countsOf(run ids.Run, name string) []uint64 {
 			r.eligible[spec.Name] += e.Eligible
 			_ = e.AddTo(r.counts[key][1:])
 		}
-	})
+	}
 	return r.counts[fmt.Sprint(run, name)]
 }
 
@@ -241,17 +246,12 @@ func TestAHugeTableIsLeftOutOfItsHistograms(t *testing.T) {
 func TestFillingKeepsWithinItsBudgets(t *testing.T) {
 	r := newWatchedRig(t, menutest.Text+"histograms: {all: {of: toy_particles, x: pt, bins: [1, 0, 40]}}")
 	b := r.load(toy{})
-	for b.Full = false; b.Block < 3*mostParts; b.Block++ {
-		r.judge(t.Context(), b)
-	}
-	if n, last := len(r.histograms.parts), r.countsOf(mostParts, "all"); n != mostParts || last[0] != 2*mostParts+1 {
-		t.Errorf("%d blocks are kept apart, and the last has %v", n, last)
-	}
+	b.Full = false
 	for range 1000 {
 		r.histograms.charge(1, 1<<40)
 	}
 	r.judge(t.Context(), b)
-	if got := r.countsOf(ids.Run(b.Block+1), "all"); !slices.Equal(got, []uint64{0, 0, 0, 0}) || r.eligible["all"] != 3*mostParts+1 {
+	if got := r.countsOf(ids.Run(b.Block+1), "all"); !slices.Equal(got, []uint64{0, 0, 0, 0}) || r.eligible["all"] != 1 {
 		t.Errorf("a stage that has made too many entries has the counts %v, and %d eligible events", got, r.eligible["all"])
 	}
 }
@@ -282,4 +282,47 @@ func TestABatchStopsFillingOnceItsBudgetIsSpent(t *testing.T) {
 	if seen := r.countsOf(1, "h0")[0]; seen < 4 || seen > 6 || r.eligible["h0"] != 100 {
 		t.Errorf("a histogram has seen %d of %d events", seen, r.eligible["h0"])
 	}
+}
+
+func TestALinesHistogramHasStageTwosConstants(t *testing.T) {
+	const lines = "name: m\nstreams: {s: {priority: protected}}\nlines: [{name: l, stream: s, stage1: [{algorithm: toy_particles}]}]\n"
+	const histograms = `histograms:
+  first: {of: toy_particles, x: pt, bins: [2, 0, 40], line: l, stage: 1}
+  second: {of: toy_particles, x: pt, bins: [2, 0, 40], line: l}
+`
+	r := newWatchedRig(t, lines+"stage2_calibration: {toy_gain: 2}\n"+histograms)
+	r.bothStages(toy{Pt: []float64{15}})
+	r.await(t, "first", 1, 0, 1, 0, 0)
+	r.await(t, "second", 1, 0, 0, 1, 0)
+
+	r = newWatchedRig(t, lines+histograms)
+	r.bothStages(slices.Repeat([]toy{{Pt: []float64{15}}}, 10*asideQueue)...)
+	if got := r.countsOf(1, "second"); !slices.Equal(got, []uint64{10 * asideQueue, 0, 10 * asideQueue, 0, 0}) {
+		t.Errorf("with the same constants in both stages, the histogram has %v", got)
+	}
+}
+
+func TestOnlyStageTwoWaitsForANewMenusHistograms(t *testing.T) {
+	h := NewHistograms(engine.NewHost(nil), 1)
+	r := &watchedRig{rig: newRig(t, PoolConfig{Workers: 1, Histograms: h}), histograms: h, counts: map[string][]uint64{}, eligible: map[string]uint64{}}
+	r.menu = menutest.Parse(t, menutest.Text+"histograms: {fired: {of: toy_sum, x: sum, bins: [1, 0, 40], line: hard}}")
+	text, _ := r.menu.WatchText()
+	watch, _ := menu.ParseWatch(text)
+	h.mu.Lock()
+	w := h.watch(r.menu)
+	w.awaited, w.declared = context.WithCancel(t.Context()) // so that a slow machine cannot end the wait
+	h.mu.Unlock()
+
+	b := r.load(toy{Pt: []float64{30}})
+	b.Full, r.specs = false, watch.Specs
+	r.judge(t.Context(), b)
+	b.Full, b.Progress = true, new(atomic.Uint64)
+	var judging sync.WaitGroup
+	judging.Go(func() { r.judge(t.Context(), b) })
+	eventually(t, "stage two shows progress while it waits", func() bool { return b.Progress.Load() > 2 })
+	if err := h.Declare(r.menu.Version, "first", watch.Specs, text); err != nil {
+		t.Error(err)
+	}
+	judging.Wait()
+	r.await(t, "fired", 1, 0, 1, 0)
 }

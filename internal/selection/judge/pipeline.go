@@ -148,7 +148,9 @@ func (c *chunk) empty() {
 func (p *Pipeline) Judge(ctx context.Context, produce func(add func(Case) error) error, consume func(Judged)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	stream := p.pool.streams.Add(1)
 	advance := func() error {
+		p.chunks[p.next].stream = stream
 		p.send(ctx, &p.chunks[p.next])
 		p.next = (p.next + 1) % len(p.chunks)
 		p.waiting.Store(true)

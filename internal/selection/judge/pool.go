@@ -77,8 +77,9 @@ type Pool struct {
 	booths    []*booth // those that are free
 	borrowers int      // counts the jobs with mayBorrow
 
-	eventCPU atomic.Int64 // a moving average, in ns
-	logged   atomic.Int64 // events that went to debug
+	eventCPU atomic.Int64  // a moving average, in ns
+	streams  atomic.Uint64 // counts the calls of Pipeline.Judge
+	logged   atomic.Int64  // events that went to debug
 	limits   limits
 	measures measures
 	costs    costs
@@ -146,6 +147,9 @@ func (p *Pool) Judge(ctx context.Context, b Batch, out []parcel.Outcome) (cpu ti
 	}
 	if initial.Reason.Final() || len(j.todo) == 0 || ctx.Err() != nil {
 		return 0, nil
+	}
+	if h := p.config.Histograms; h != nil && b.countedStage() == 1 {
+		h.awaitDeclared(ctx, &b)
 	}
 	if err := p.add(j); err != nil {
 		return 0, err

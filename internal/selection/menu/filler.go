@@ -21,7 +21,7 @@ import (
 //
 // An entry is a place in a list of Size counts. The list has each histogram's cells, and counts of the events that they saw.
 type Filler struct {
-	// Watch is nil if no histogram is filled aside.
+	// Watch is nil if no histogram can be filled aside.
 	Watch *Watch
 	Size  int
 
@@ -52,12 +52,17 @@ type histogramGroup struct {
 }
 
 type groupKey struct {
-	aside, saved     bool
-	filledIn, line   int // line is -1 for none
-	sample           uint64
-	stage, algorithm int // of the table; algorithm is its index in the menu that computes it
+	aside, saved          bool
+	filledIn, line        int // line is -1 for none
+	sample                uint64
+	stage, algorithm      int // of the table in the menu that judges, unless it is computed aside
+	watchedStage, watched int // the same in the watch's menu, if it may be computed aside
 	// carrier is -1, or the line that computes the table in every event that its early prescales keep.
 	carrier int
+	// ofStageOne marks stage two's histograms of a table that their line computes only in stage one. They must have stage
+	// two's constants, like an export, and payloads can change whether those differ. So they are filled in passing from stage
+	// one's table if the stages share it, and otherwise aside.
+	ofStageOne bool
 }
 
 type groupMember struct {
@@ -108,32 +113,44 @@ func NewFiller(m *Menu, specs []histogram.Spec, watch *Watch) (*Filler, error) {
 			}
 			continue
 		}
-		key, computer := m.groupKeyOf(&s), m
+		key := m.groupKeyOf(&s)
 		if s.Line != "" && key.line < 0 {
 			continue
 		}
-		if key.aside {
-			at := -1
-			if watch != nil {
-				at = slices.IndexFunc(watch.Specs, func(w histogram.Spec) bool { return w.Name == s.Name })
-			}
-			if at < 0 {
-				return nil, fmt.Errorf("nothing computes the table of histogram %s", s.Name)
-			}
-			f.Watch, computer, key.stage = watch, watch.Menu, watch.stages[at]
-		}
-		var known bool
-		if key.algorithm, known = computer.algorithmIndex(s.Of); !known {
-			return nil, fmt.Errorf("histogram %s needs algorithm %s, which menu %s lacks", s.Name, s.Of, m.Version)
+		of, err := f.findTable(&key, &s, m, watch)
+		if err != nil {
+			return nil, err
 		}
 		if groups[key] == nil {
 			groups[key] = f.addGroup(key)
 		}
-		if err := f.place(&s, &computer.Algorithms[key.algorithm], groups[key]); err != nil {
+		if err := f.place(&s, of, groups[key]); err != nil {
 			return nil, err
 		}
 	}
 	return f, nil
+}
+
+// findTable completes a histogram's key, and returns the algorithm of its table.
+func (f *Filler) findTable(key *groupKey, s *histogram.Spec, m *Menu, watch *Watch) (of *trigger.Spec, _ error) {
+	var known bool
+	if key.aside || key.ofStageOne {
+		at := -1
+		if watch != nil {
+			at = slices.IndexFunc(watch.Specs, func(w histogram.Spec) bool { return w.Name == s.Name })
+			key.watched, known = watch.Menu.algorithmIndex(s.Of)
+		}
+		if at < 0 || !known {
+			return nil, fmt.Errorf("nothing computes the table of histogram %s", s.Name)
+		}
+		if f.Watch, key.watchedStage = watch, watch.stages[at]; key.aside {
+			return &watch.Menu.Algorithms[key.watched], nil
+		}
+	}
+	if key.algorithm, known = m.algorithmIndex(s.Of); !known {
+		return nil, fmt.Errorf("histogram %s needs algorithm %s, which menu %s lacks", s.Name, s.Of, m.Version)
+	}
+	return &m.Algorithms[key.algorithm], nil
 }
 
 // place adds a histogram to its group, and its cells to the list of counts.
@@ -165,6 +182,8 @@ func (m *Menu) groupKeyOf(s *histogram.Spec) groupKey {
 	case s.Stage == 2 && compute(m.Lines[key.line].Stage2):
 	default:
 		key.stage, key.aside = 1, !compute(m.Lines[key.line].Stage1)
+		// With two releases, an export too has stage one's table, unless some line uses the algorithm in stage two.
+		key.ofStageOne = !key.aside && s.Stage == 2 && (!m.split() || m.uses(2, s.Of))
 	}
 	return key
 }
@@ -189,18 +208,29 @@ func bindHistogram(s *histogram.Spec, of *trigger.Spec) (groupMember, error) {
 }
 
 func (f *Filler) addGroup(key groupKey) *histogramGroup {
-	g, chosen := &histogramGroup{groupKey: key, events: f.newCounter(), eligible: f.eligibleCounter(key)}, &f.passing[key.filledIn-1]
-	if key.aside {
-		chosen = &f.aside[key.filledIn-1]
+	g := &histogramGroup{groupKey: key, events: f.newCounter(), eligible: f.eligibleCounter(key)}
+	if key.aside || key.ofStageOne {
+		f.aside[key.filledIn-1].add(g)
 	}
-	if key.line < 0 {
-		chosen.others = append(chosen.others, g)
-		return g
-	} else if chosen.byLine == nil {
-		chosen.byLine = map[int][]*histogramGroup{}
+	if !key.aside {
+		f.passing[key.filledIn-1].add(g)
 	}
-	chosen.byLine[key.line] = append(chosen.byLine[key.line], g)
 	return g
+}
+
+// goesAside reports whether the group's table is to be computed aside for the events of an evaluator.
+func (g *histogramGroup) goesAside(ev *Evaluator) bool {
+	return g.aside || g.ofStageOne && ev.stages[0].tables[g.algorithm] != ev.stages[1].tables[g.algorithm]
+}
+
+func (c *chosenGroups) add(g *histogramGroup) {
+	if g.line < 0 {
+		c.others = append(c.others, g)
+		return
+	} else if c.byLine == nil {
+		c.byLine = map[int][]*histogramGroup{}
+	}
+	c.byLine[g.line] = append(c.byLine[g.line], g)
 }
 
 func (f *Filler) newCounter() uint32 {
@@ -280,6 +310,7 @@ func (f *Filler) Append(to *Entries, stage int, ev *Evaluator) {
 	limit := to.Work + mostWork
 	f.passing[stage-1].each(to, stage, ev, func(g *histogramGroup) {
 		switch t := ev.stages[g.stage-1].tables[g.algorithm]; {
+		case g.goesAside(ev):
 		case g.saved:
 			if filled := ev.Filled(g.algorithm); filled != nil && ev.result.Reason == parcel.Saved {
 				g.append(to, filled, limit)
@@ -344,7 +375,7 @@ type Aside []*histogramGroup
 func (f *Filler) Aside(to *Entries, stage int, ev *Evaluator, withSample bool) (wanted Aside) {
 	if f.Watch != nil {
 		f.aside[stage-1].each(to, stage, ev, func(g *histogramGroup) {
-			if withSample || g.line >= 0 {
+			if (withSample || g.line >= 0) && g.goesAside(ev) {
 				wanted = append(wanted, g)
 			}
 		})
@@ -361,10 +392,10 @@ func (a Aside) OfLine() bool {
 // none while the evaluator is Waiting.
 func (a Aside) Entries(ev *Evaluator) (entries Entries) {
 	for _, g := range a {
-		ev.fill(ev.stages[g.stage-1].tables[g.algorithm])
+		ev.fill(ev.stages[g.watchedStage-1].tables[g.watched])
 	}
 	for _, g := range a {
-		if t := ev.stages[g.stage-1].tables[g.algorithm]; t.state == usable && !ev.Waiting() {
+		if t := ev.stages[g.watchedStage-1].tables[g.watched]; t.state == usable && !ev.Waiting() {
 			g.append(&entries, &t.Table, mostWork)
 		}
 	}

@@ -45,24 +45,13 @@ func (m *Menu) WatchText() ([]byte, error) {
 	root := &yaml.Node{Kind: yaml.MappingNode}
 	for _, key := range []string{releaseKeys[0], releaseKeys[1], descriptionsKey, "algorithms", "calibration", "stage2_calibration", histogramsKey} {
 		if value := resolve(valueOf(document.Content[0], key)); value != nil && (value.Kind == yaml.ScalarNode || len(value.Content) > 0) {
-			root.Content = append(root.Content, scalar(key), withoutAliases(value))
+			root.Content = append(root.Content, scalar(key), value)
 		}
 	}
 	if valueOf(root, histogramsKey) == nil {
 		return nil, nil
 	}
-	return dump(root)
-}
-
-// withoutAliases returns a copy of a node that needs no other part of its document.
-func withoutAliases(n *yaml.Node) *yaml.Node {
-	plain := *cmp.Or(n.Alias, n)
-	children := plain.Content
-	plain.Anchor, plain.Content = "", nil
-	for _, child := range children {
-		plain.Content = append(plain.Content, withoutAliases(child))
-	}
-	return &plain
+	return dump(standingAlone(root))
 }
 
 // ParseWatch reads what [Menu.WatchText] has returned.
@@ -119,16 +108,17 @@ func TextWithHistograms(text, watchText []byte) ([]byte, error) {
 		return text, err
 	}
 	root := document.Content[0]
-	if section := valueOf(root, histogramsKey); section != nil {
-		*root = *withoutAliases(root) // the section may have anchors
-		remove(root, histogramsKey)
-	}
+	section := valueOf(root, histogramsKey)
+	remove(root, histogramsKey)
 	if watchText != nil {
 		watch, err := loadDocument(watchText, true)
 		if err != nil {
 			return nil, err
 		}
-		*addSection(root, histogramsKey) = *valueOf(watch.Content[0], histogramsKey)
+		*addSection(root, histogramsKey) = *standingAlone(valueOf(watch.Content[0], histogramsKey))
+	}
+	if section != nil { // which may have had anchors
+		root = standingAlone(root)
 	}
 	changed, err := dump(root)
 	heading, _ := conditions.SplitHeading(text)

@@ -111,3 +111,29 @@ func TestAnIncludedFileMayHaveHistograms(t *testing.T) {
 		t.Errorf("a faulty one gives %v", err)
 	}
 }
+
+func TestSharedEdgesStaySharedInAShownMenu(t *testing.T) {
+	var section strings.Builder
+	section.WriteString("histograms:\n  first: {of: toy_sum, x: sum, edges: &edges [0")
+	for i := range 480 {
+		fmt.Fprintf(&section, ", %d.125", 100+i)
+	}
+	section.WriteString("]}\n")
+	for i := range 999 {
+		fmt.Fprintf(&section, "  h%d: {of: toy_sum, x: sum, edges: *edges}\n", i)
+	}
+	edited := menutest.Parse(t, menutest.Text+section.String())
+	watchText, _ := edited.WatchText()
+	// The second stored text has an anchor in the section that is replaced.
+	anchored := "histograms: {old: {of: toy_sum, x: sum, bins: [1, 0, 1], cuts: &cuts [sum > 5]}}\n" + strings.Replace(menutest.Text, `["sum > 5"]`, "*cuts", 1)
+	for _, stored := range []string{menutest.Text, anchored} {
+		shown, err := menu.TextWithHistograms(menutest.Parse(t, stored).Text, watchText)
+		if err != nil || len(shown) > 2*section.Len() {
+			t.Fatalf("histograms of %d bytes are shown in %d: %v", section.Len(), len(shown), err)
+		}
+		again := menutest.Parse(t, string(shown))
+		if text, _ := again.WatchText(); !bytes.Equal(text, watchText) || again.Version != edited.Version || watchOf(t, again).Specs[999].Axes[0].Bins != 480 {
+			t.Error("the shown menu is another")
+		}
+	}
+}
