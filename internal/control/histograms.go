@@ -129,6 +129,27 @@ func (l *leader) saveHistograms() {
 	}
 }
 
+// checkContents holds the histograms that have alarms against their references, in every run whose counts grow.
+func (l *leader) checkContents() {
+	l.monitor.CheckContents(l.histograms.WithAlarms, time.Now())
+	growth, runs := l.histograms.TakeGrowth(), map[ids.Run]model.RunInfo{}
+	for i := range growth {
+		g := &growth[i]
+		if _, known := runs[g.Run]; !known {
+			l.apply(func(lg *ledger.Ledger, _ time.Time) {
+				for _, run := range lg.RunsBefore(g.Run+1, []ids.Run{g.Run}) {
+					runs[run.Number] = run
+				}
+			})
+		}
+		g.BlockLength = runs[g.Run].Block
+		for _, mask := range runs[g.Run].Masks {
+			g.Masked = g.Masked.Union(mask.Boards)
+		}
+	}
+	l.monitor.CheckBacklog(growth, time.Now())
+}
+
 func (l *leader) askHistograms(_ caller, question nodeapi.HistogramQuestion) (nodeapi.HistogramAnswer, error) {
 	answer := nodeapi.HistogramAnswer{Menus: map[string]model.DeclaredHistograms{}, Runs: map[ids.Fill]model.RunStarts{}, Final: map[ids.Fill]model.FinalRuns{}}
 	for version, held := range question.Menus {

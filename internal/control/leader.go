@@ -110,7 +110,7 @@ func (s *server) lead(ctx context.Context, store quorum.Store) error {
 	go l.every(boardCheckPeriod, func() { l.checkBoards(); l.publishUnread(ctx) })
 	go l.every(time.Second, func() { l.fetchRolls(get) })
 	go l.every(histograms.SavePeriod, l.saveHistograms)
-	go l.every(changes.Period, func() { l.monitor.CheckContents(l.histograms.WithAlarms, time.Now()) })
+	go l.every(changes.Period, l.checkContents)
 	go l.watchAlgorithms(ctx)
 	go l.supplyStageOne(ctx)
 	recovered, err := l.commitAll(ctx, store)

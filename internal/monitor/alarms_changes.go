@@ -40,12 +40,37 @@ func (m *Monitor) CheckContents(counts func(run ids.Run, menu string) ([]model.H
 		return
 	}
 	m.keepChanges(record)
-	for _, f := range m.changes.Findings() {
+	m.noteNewChanges(before, m.changes.Findings())
+}
+
+// CheckBacklog follows each CheckContents, with the counts that have arrived since the last call. It checks those that
+// CheckContents does not, which are of other runs and menus.
+func (m *Monitor) CheckBacklog(growth []changes.Growth, now time.Time) {
+	_, taking := m.moment(now)
+	m.looking.Lock()
+	defer m.looking.Unlock()
+	before := m.standingChanges(taking)
+	if record := m.backlogChanges.Check(growth, &m.changes, taking, now); record != nil {
+		m.keepBacklogChanges(record)
+		m.noteNewChanges(before, m.backlogChanges.Findings())
+	}
+}
+
+// noteNewChanges has the crew acknowledge an alarm again if it names something more. before must be sorted.
+func (m *Monitor) noteNewChanges(before, now []changes.Finding) {
+	for _, f := range now {
 		if _, known := slices.BinarySearchFunc(before, f, changes.Compare); !known && f.Board >= 0 {
 			m.logbook.Unacknowledge(boardChanged)
 		} else if !known {
 			m.logbook.Unacknowledge(histogramChanged)
 		}
+	}
+}
+
+// keepBacklogChanges stores nothing before site version 4.
+func (m *Monitor) keepBacklogChanges(record *changes.BacklogRecord) {
+	if m.config.SiteVersion == nil || m.config.SiteVersion() >= siteversion.Fourth {
+		m.logbook.Keep(backlogRecord, record)
 	}
 }
 
@@ -66,7 +91,11 @@ func (m *Monitor) callMeant(alarm string) bool {
 	if record != nil {
 		m.keepChanges(record)
 	}
-	return record != nil
+	ofBacklog := m.backlogChanges.CallMeant(alarm == boardChanged)
+	if ofBacklog != nil {
+		m.keepBacklogChanges(ofBacklog)
+	}
+	return record != nil || ofBacklog != nil
 }
 
 // moment is as of the last look. It reports whether a run was taking beam then.
@@ -84,12 +113,19 @@ func (m *Monitor) moment(now time.Time) (at changes.Moment, taking bool) {
 	return at, true
 }
 
-// changesIn returns the findings that are of the newest fill. It leaves out the boards that other alarms tell of.
-func (m *Monitor) changesIn(o *observation) []changes.Finding {
-	if !o.running() || o.Run.Fill != m.changes.Fill {
-		return nil
+// standingChanges returns the backlog's findings, with the beam's if withBeam is set. They are sorted, and none is named twice.
+func (m *Monitor) standingChanges(withBeam bool) []changes.Finding {
+	findings := m.backlogChanges.Findings()
+	if withBeam {
+		findings = append(findings, m.changes.Findings()...)
+		slices.SortStableFunc(findings, changes.Compare)
 	}
-	return slices.DeleteFunc(m.changes.Findings(), func(f changes.Finding) bool {
+	return slices.CompactFunc(findings, func(a, b changes.Finding) bool { return changes.Compare(a, b) == 0 })
+}
+
+// changesIn returns the findings that are of the newest fill or of a backlog. It leaves out the boards that other alarms tell of.
+func (m *Monitor) changesIn(o *observation) []changes.Finding {
+	return slices.DeleteFunc(m.standingChanges(o.running() && o.Run.Fill == m.changes.Fill), func(f changes.Finding) bool {
 		return f.Board >= 0 && (o.Masked.Has(f.Board) || slices.Contains(o.stuckBoards, f.Board))
 	})
 }

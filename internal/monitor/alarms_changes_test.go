@@ -3,10 +3,12 @@ package monitor
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/monitor/changes"
 	"valmont.example/kestrel/internal/monitor/view"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/selection/boardwatch"
@@ -111,5 +113,91 @@ func TestAChangeOfContentsBecomesUsualOnlyIfItIsCalledSo(t *testing.T) {
 	raisedAfter(5)
 	if r.nextRun(); raisedAfter(60) {
 		t.Error("a change that was meant is still named in the next run")
+	}
+}
+
+// massGrowth is some blocks of a run, each of a second, with 100 events in one bin of two.
+func massGrowth(run ids.Run, first, end uint64, peak int) changes.Growth {
+	g := changes.Growth{Run: run, Menu: "old", Blocks: ids.Of(ids.Range{First: first, End: end}), BlockLength: time.Second}
+	g.Spec = histogram.Spec{Name: "mass", Stage: 2, Alarm: 5, Axes: []histogram.Axis{{Column: "mass", Bins: 2, High: 2}}}
+	g.Events, g.Cells = 100*(end-first), make([]uint64, 4)
+	g.Cells[peak] = g.Events
+	return g
+}
+
+// drain has stage two judge some seconds of each of these runs, as fast as they were taken. peaks is by run.
+func (r *rig) drain(seconds int, peaks map[ids.Run]int) (raised bool) {
+	block := uint64(0)
+	r.pass(seconds, func() {
+		var growth []changes.Growth
+		for run, peak := range peaks {
+			growth = append(growth, massGrowth(run, block, block+1, peak))
+		}
+		block++
+		r.CheckBacklog(growth, r.now)
+	})
+	raised, _ = r.logbook.Raised(histogramChanged)
+	return raised
+}
+
+func TestAChangeInABacklogIsShownBetweenFillsAndBesideASoundRun(t *testing.T) {
+	r := newRig(t)
+	r.run().Ended = true
+	if r.drain(60, map[ids.Run]int{11: 1}) {
+		t.Fatal("a sound backlog raises the alarm")
+	}
+	r.elect()
+	if !r.drain(20, map[ids.Run]int{12: 2, 13: 1}) {
+		t.Fatal("a changed backlog raises no alarm")
+	}
+	r.recorded(histogramChanged, "block 0 of run 12", "mass shows", "the usual")
+	if r.elect(); !r.drain(500, map[ids.Run]int{14: 1}) || r.drain(200, nil) {
+		t.Error("the alarm does not stand for ten minutes")
+	}
+}
+
+func TestAChangeInABacklogCanBeCalledUsual(t *testing.T) {
+	r := newRig(t)
+	r.drain(60, map[ids.Run]int{11: 1})
+	if !r.drain(20, map[ids.Run]int{12: 2}) {
+		t.Fatal("a changed backlog raises no alarm")
+	}
+	r.Acknowledge("", histogramChanged, "ada", true, true, r.now)
+	if r.drain(700, nil) || r.drain(60, map[ids.Run]int{13: 2}) {
+		t.Error("a change that was meant is still named")
+	}
+	if !r.drain(20, map[ids.Run]int{14: 1}) {
+		t.Error("the new counts have not become usual")
+	}
+}
+
+func TestABacklogThatArrivesAtOnceIsJudgedByItsBeamTime(t *testing.T) {
+	for blocks, want := range map[uint64]bool{6: false, 25: true} {
+		r, g := newRig(t), massGrowth(12, 0, blocks, 2)
+		g.Reference = &model.ReferenceHistogram{Run: 1, Events: 5000, Cells: []uint64{0, 5000, 0, 0}}
+		r.CheckBacklog([]changes.Growth{g}, r.now)
+		if raised := r.drain(60, nil); raised != want {
+			t.Errorf("after a change of %d s, the alarm is raised: %v", blocks, raised)
+		}
+	}
+}
+
+func TestABacklogStartsFromWhatTheBeamHasShownToBeUsual(t *testing.T) {
+	r := newRig(t)
+	live := massGrowth(1, 0, 0, 1).Histogram
+	r.pass(60, func() {
+		live.Cells = []uint64{0, live.Events + 100, 0, 0}
+		live.Events += 100
+		r.CheckContents(func(ids.Run, string) ([]model.Histogram, error) { return []model.Histogram{live}, nil }, r.now)
+	})
+	g := massGrowth(1, 60, 90, 2)
+	g.Menu = r.lines.Version()
+	if r.CheckBacklog([]changes.Growth{g}, r.now); r.drain(2, nil) {
+		t.Error("the counts of the run that is taking beam are checked twice")
+	}
+	r.run().Ended = true
+	r.pass(1, nil)
+	if r.CheckBacklog([]changes.Growth{g}, r.now); !r.drain(2, nil) {
+		t.Error("the rest of the run raises no alarm")
 	}
 }

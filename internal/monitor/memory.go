@@ -17,7 +17,7 @@ import (
 // The monitor keeps these records in the logbook.
 const accountRecord, lookedRecord, runRecord, linesRecord, boardsRecord = "account", "looked", "run", "lines", "boards"
 
-const overflowsRecord, changesRecord = "overflows", "changes"
+const overflowsRecord, changesRecord, backlogRecord = "overflows", "changes", "backlog_changes"
 
 // acknowledgedRecord has the tokens of the latest commandsKept acknowledgements. One that had nothing to do is listed
 // again with idleSuffix.
@@ -28,13 +28,14 @@ const learntEvery = 30 * time.Second
 
 // memory is the monitor's state that is stored for the next leader, besides the logbook's trends and alarms.
 type memory struct {
-	account   account.Account
-	looked    time.Time // when a leader last looked, to within a second
-	run       runFigures
-	lines     linerates.Meter
-	contents  contents
-	overflows overflows
-	changes   changes.Watcher
+	account        account.Account
+	looked         time.Time // when a leader last looked, to within a second
+	run            runFigures
+	lines          linerates.Meter
+	contents       contents
+	overflows      overflows
+	changes        changes.Watcher
+	backlogChanges changes.Backlog
 
 	acknowledged []string // the tokens of the commands
 
@@ -78,6 +79,7 @@ func (m *memory) recall(get func(key string) ([]byte, error)) (err error) {
 	for name, into := range map[string]any{
 		accountRecord: &m.account, lookedRecord: &m.looked, runRecord: &m.run, linesRecord: &m.lines.Usual,
 		boardsRecord: &m.contents, acknowledgedRecord: &m.acknowledged, overflowsRecord: &m.overflows, changesRecord: &m.changes.Record,
+		backlogRecord: &m.backlogChanges.BacklogRecord,
 	} {
 		err = errors.Join(err, logbook.Recall(get, name, into))
 	}

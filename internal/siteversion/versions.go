@@ -120,7 +120,7 @@ var Steps = []Step{
 
 			"control/membership": "A readout's place lists the spares that have stood by, names a former holder that has a backlog, says after which fill its holder got it back, and whether that is on trial.",
 
-			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind.",
+			"monitor/changes": "The logbook has the first counts, those at other luminosities, and the boards that are meant to differ from their kind. A further record has the usual counts and the changes of backlogs.",
 
 			"monitor/histograms": "A run's histograms are in compressed pages, which its record lists. That record names the reports that it has counted, and how far each family of menus reaches, " +
 				"and a record lists the references. The previous program ignores those three, so they are not gated.",

@@ -40,6 +40,8 @@ type Moment struct {
 	Menu   string
 	// Excused has the boards that are not to be judged or learnt from, because their trouble is known.
 	Excused parcel.Set
+	// beam is the least beam time that the counts cover. It is 0 for the run that is taking beam, whose counts go by Time.
+	beam time.Duration
 }
 
 // Finding is a change that has lasted.

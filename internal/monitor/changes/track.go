@@ -29,6 +29,7 @@ type track struct {
 	// first is the earliest of the usual counts, which are each row's own (usual.go).
 	first   sample
 	windows [len(windowLengths)]window
+	judged  time.Time // when a window was last full
 }
 
 // trackRecord is what the next leader needs of a track.
@@ -52,6 +53,7 @@ type trackRecord struct {
 // window is the period whose counts are being gathered.
 type window struct {
 	began time.Time
+	beam  time.Duration // as in the Moment when it began
 	// cells and events are the run's counts when it began.
 	cells  []uint64
 	events uint64
@@ -135,9 +137,13 @@ func (t *track) advance(h model.Histogram, at Moment) (learnt bool) {
 	for i, length := range windowLengths {
 		w := &t.windows[i]
 		w.excused = w.excused.Union(at.Excused)
-		if at.Time.Sub(w.began) < time.Duration(length)*shortestWindow-Period/2 || h.Events-w.events < uint64(length*leastEvents) {
+		span := time.Duration(length) * shortestWindow
+		byBeam, byEvents := int((at.beam-w.beam)/span), int((h.Events-w.events)/uint64(length*leastEvents))
+		if at.Time.Sub(w.began) < span-Period/2 && byBeam == 0 || byEvents == 0 {
 			continue
 		}
+		periods := max(min(byBeam, byEvents), 1) // a backlog can bring several at once
+		t.judged = at.Time
 		counts, usual, against := t.between(w, h), t.usual, Finding{Histogram: t.Name, Length: length}
 		if r := h.Reference; r != nil {
 			usual, against.Reference = t.between(&window{}, model.Histogram{Events: r.Events, Cells: r.Cells}), r.Run
@@ -145,15 +151,15 @@ func (t *track) advance(h model.Histogram, at Moment) (learnt bool) {
 		verdicts, common := t.compare(counts, usual)
 		switch {
 		case h.Reference != nil:
-			t.note(w, verdicts, against)
+			t.note(w, verdicts, against, periods)
 		case i == 0:
-			learnt = t.learn(counts, t.note(w, verdicts, against), common)
+			learnt = t.learn(counts, t.note(w, verdicts, against, periods), common)
 		default:
 			diluted := t.compareWithFirst(counts, verdicts)
-			t.note(w, verdicts, against)
+			t.note(w, verdicts, against, periods)
 			learnt = t.unlearn(diluted) || learnt
 		}
-		*w = window{began: at.Time, cells: h.Cells, events: h.Events, start: at.Place, before: w.start, streaks: w.streaks}
+		*w = window{began: at.Time, beam: at.beam, cells: h.Cells, events: h.Events, start: at.Place, before: w.start, streaks: w.streaks}
 	}
 	return learnt
 }
@@ -178,8 +184,9 @@ func (t *track) between(w *window, h model.Histogram) sample {
 	return s
 }
 
-// note turns a window's verdicts into findings, and reports whether all rows were as usual.
-func (t *track) note(w *window, verdicts []verdict, template Finding) (calm bool) {
+// note turns a window's verdicts into findings, and reports whether all rows were as usual. The window counts as
+// that many periods.
+func (t *track) note(w *window, verdicts []verdict, template Finding, periods int) (calm bool) {
 	for row, v := range verdicts {
 		found := t.Found[row]
 		switch {
@@ -188,7 +195,7 @@ func (t *track) note(w *window, verdicts []verdict, template Finding) (calm bool
 			if !going {
 				s.since = w.before // the change may have begun too late in the last window to show in it
 			}
-			s.windows++
+			s.windows += periods
 			if w.streaks[row] = s; found == nil && s.windows >= persistence {
 				found = &Finding{Since: s.since, Length: template.Length}
 				t.Found[row] = found

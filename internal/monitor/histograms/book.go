@@ -22,6 +22,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/monitor/changes"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -66,6 +67,7 @@ type Book struct {
 	uses              uint64              // counts the uses of runs and pages
 	references        map[ids.Run]ids.Run // as they are stored; read with sizes
 	referencesChanged bool
+	growth            map[growthKey]*changes.Growth
 
 	// changing guards changes. It is held only briefly, since every commit takes it.
 	changing sync.Mutex
@@ -125,7 +127,7 @@ func (c Changes) Committed() {
 func NewBook(c Config) *Book {
 	return &Book{
 		config: c, keptBytes: KeptBytes, declared: lru.New(mostDeclared), families: map[string]familyRecord{},
-		runs: map[ids.Run]*run{},
+		runs: map[ids.Run]*run{}, growth: map[growthKey]*changes.Growth{},
 	}
 }
 
@@ -300,6 +302,9 @@ func (b *Book) merge(p reportedPart, now time.Time) (err error) {
 			h.spec, f.Family, f.Given = *spec, given.Family, given.Given
 		}
 		err = errors.Join(err, h.add(e), r.latest(e.ID, len(h.cells), now).add(e))
+		if spec != nil && spec.Alarm > 0 && !spec.BuiltIn {
+			b.noteGrowth(p, spec, e)
+		}
 	}
 	return err
 }

@@ -304,3 +304,21 @@ func TestARunOfSiteVersionThreeGoesOnAfterTheUpgrade(t *testing.T) {
 	r.newLeader()
 	r.want(userapi.HistogramQuery{}, "pt 11 [0 11 0], sum 1 [0 1 0]")
 }
+
+func TestTheAlarmsGetEachRunsNewCountsOnce(t *testing.T) {
+	r := newRig(t, oneBin+", sum: {of: toy_sum, x: sum, bins: [1, 0, 1], reference: 1, alarm: 5}")
+	r.add(r.report(1, 7))
+	r.TakeGrowth()
+	for _, r.block = range []uint64{3, 5} {
+		report := r.report(2, 10)
+		r.add(report)
+		r.add(report)
+	}
+	growth := r.TakeGrowth()
+	if len(growth) != 1 || len(r.TakeGrowth()) > 0 {
+		t.Fatalf("the growth is %+v", growth)
+	}
+	if g := growth[0]; g.Spec.Name != "sum" || g.Run != 2 || g.Menu != r.version || g.Events != 20 || g.Cells[1] != 20 || g.Blocks.Len() != 2 || g.Reference.Events != 7 {
+		t.Errorf("the growth is %+v", g)
+	}
+}

@@ -1,0 +1,250 @@
+package changes
+
+// Counts go to the run of their event, and stage two can be many runs behind. So the counts of several runs can grow at
+// once, each under its own menu, and a minute of beam can arrive in a second.
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+const (
+	// LateNews is how long a change in a backlog stands after its counts have stopped showing it. No repair can end it.
+	LateNews = 10 * time.Minute
+	// mostBacklogs is how many runs are followed at once, and mostMenus how many menus have usual counts.
+	mostBacklogs, mostMenus = 16, 4
+)
+
+// Growth is the counts that one histogram has gained in a run, under one menu. Its Reference is whole.
+type Growth struct {
+	model.Histogram
+	Run  ids.Run
+	Menu string
+	// Blocks are those of the run that the counts may be from, and BlockLength is the beam time of each.
+	Blocks      ids.Set
+	BlockLength time.Duration
+	// Masked has the boards that were masked at any time in the run.
+	Masked parcel.Set
+}
+
+// Backlog follows the histograms that have alarms, wherever a [Watcher] does not. Its zero value is ready, and it is not
+// safe for concurrent use.
+type Backlog struct {
+	// BacklogRecord may be set before the first Check.
+	BacklogRecord
+	menus     []*menuTracks // the most recently used is last
+	stretches map[stretchKey]*stretch
+
+	checked, stored time.Time
+	unsaved         bool
+}
+
+// BacklogRecord is what a Backlog leaves for the next leader's.
+type BacklogRecord struct {
+	// Source is as in a Moment. The runs before SourceSince had another, so they have no usual counts.
+	Source      uint32  `json:"source,omitempty"`
+	SourceSince ids.Run `json:"source_since,omitempty"`
+	// Tracks has the usual counts under the menu that was used last.
+	Tracks map[histogram.ID]trackRecord `json:"tracks,omitempty"`
+	Found  []lateFinding                `json:"found,omitempty"`
+}
+
+// lateFinding is the latest change of one histogram's row.
+type lateFinding struct {
+	Finding Finding      `json:"finding"`
+	ID      histogram.ID `json:"id"`
+	Row     int          `json:"row"`
+	// Run is the last that has shown it.
+	Run   ids.Run   `json:"run"`
+	Until time.Time `json:"until"`
+}
+
+// menuTracks has the usual counts under one menu. Its tracks borrow the windows and findings of each stretch in turn.
+type menuTracks struct {
+	menu   string
+	tracks map[histogram.ID]*track
+}
+
+type stretchKey struct {
+	run  ids.Run
+	menu string
+	id   histogram.ID
+}
+
+// stretch is all the Growth with one key.
+type stretch struct {
+	Growth
+	grown   time.Time
+	track   *track
+	windows [len(windowLengths)]window
+	found   map[int]*Finding
+}
+
+// Check takes the counts that have arrived since the last call, and leaves out those that live has just checked if taking
+// is set. It returns a record if one is due to be stored.
+func (b *Backlog) Check(growth []Growth, live *Watcher, taking bool, now time.Time) *BacklogRecord {
+	before := b.Findings()
+	if live.Source != b.Source {
+		if b.Source != 0 {
+			b.SourceSince = live.Run
+		}
+		b.Source, b.Tracks, b.menus, b.stretches, b.unsaved = live.Source, nil, nil, nil, true
+	}
+	for _, g := range growth {
+		key := stretchKey{g.Run, g.Menu, g.Spec.ID()}
+		if taking && g.Run == live.Run && live.tracks[key.id] != nil || g.Run < b.SourceSince && g.Reference == nil {
+			continue
+		}
+		b.grow(key, g, live, now)
+	}
+	inOrder := func(x, y stretchKey) int { return cmp.Or(cmp.Compare(x.run, y.run), cmp.Compare(x.id, y.id)) }
+	for _, key := range slices.SortedFunc(maps.Keys(b.stretches), inOrder) {
+		b.advance(key, now)
+	}
+	b.checked = now
+	b.forgetOld(now)
+
+	same := func(x, y Finding) bool { return Compare(x, y) == 0 }
+	if slices.EqualFunc(before, b.Findings(), same) && (!b.unsaved || now.Sub(b.stored).Abs() < storeGap) {
+		return nil
+	}
+	b.stored, b.unsaved = now, false
+	return b.record()
+}
+
+func (b *Backlog) grow(key stretchKey, g Growth, live *Watcher, now time.Time) {
+	s := b.stretches[key]
+	if s == nil {
+		s = &stretch{track: b.trackFor(key, g.Spec, live), found: map[int]*Finding{}}
+		start := Place{g.Run, g.Blocks.Span().First}
+		for i := range s.windows {
+			s.windows[i] = window{began: now, start: start, before: start, streaks: map[int]streak{}}
+		}
+		if b.stretches == nil {
+			b.stretches = map[stretchKey]*stretch{}
+		}
+		b.stretches[key] = s
+	}
+	g.Cells = slices.Clone(g.Cells) // the windows keep the earlier sums
+	for i, count := range s.Cells {
+		g.Cells[i] += count
+	}
+	s.Blocks.AddSet(g.Blocks)
+	g.Events, g.Blocks = g.Events+s.Events, s.Blocks
+	s.Growth, s.grown, s.track.Spec = g, now, g.Spec
+}
+
+// trackFor returns the usual counts for a new stretch. Those of live are taken over if it has used them more recently.
+func (b *Backlog) trackFor(key stretchKey, spec histogram.Spec, live *Watcher) *track {
+	of := &menuTracks{key.menu, map[histogram.ID]*track{}}
+	if at := slices.IndexFunc(b.menus, func(m *menuTracks) bool { return m.menu == key.menu }); at >= 0 {
+		of = b.menus[at]
+		b.menus = slices.Delete(b.menus, at, at+1)
+	}
+	b.menus = append(slices.Delete(b.menus, 0, max(len(b.menus)+1-mostMenus, 0)), of)
+	t := of.tracks[key.id]
+	if t == nil {
+		record := b.Tracks[key.id]
+		if record.Menu != key.menu {
+			record = trackRecord{Menu: key.menu}
+		}
+		t = newTrack(spec, record)
+		of.tracks[key.id] = t
+	}
+	if other := live.tracks[key.id]; other != nil && other.Menu == key.menu && (t.Windows == 0 || other.judged.After(t.judged)) {
+		*t = *newTrack(spec, other.record())
+		t.judged, t.Found = other.judged, nil
+	}
+	b.Found = slices.DeleteFunc(b.Found, func(f lateFinding) bool {
+		meant := f.Finding.Meant && f.ID == key.id && f.Run < key.run
+		if meant {
+			t.forget(f.Row)
+		}
+		return meant
+	})
+	return t
+}
+
+// advance judges a stretch's windows that are full, and lists the changes that they show.
+func (b *Backlog) advance(key stretchKey, now time.Time) {
+	s := b.stretches[key]
+	t, judged := s.track, s.windows[0].events
+	at := Moment{Time: now, Place: Place{key.run, s.Blocks.Span().End}, Excused: s.Masked}
+	at.beam = time.Duration(max(s.Blocks.Len(), 2)-2) * s.BlockLength // the first and last blocks may have given only a few events
+	t.windows, t.Found = s.windows, s.found
+	b.unsaved = t.advance(s.Histogram, at) || b.unsaved
+	if s.windows, t.Found = t.windows, nil; s.windows[0].events == judged {
+		return
+	}
+	for row, found := range s.found {
+		late := lateFinding{*found, key.id, row, key.run, now.Add(LateNews)}
+		if at := slices.IndexFunc(b.Found, func(f lateFinding) bool { return f.ID == key.id && f.Row == row }); at < 0 {
+			b.Found = append(b.Found, late)
+		} else {
+			first := b.Found[at]
+			late.Finding.Since, late.Finding.Meant, late.Run = first.Finding.Since, first.Finding.Meant, max(first.Run, key.run)
+			b.Found[at] = late
+		}
+		b.unsaved = true
+	}
+}
+
+func (b *Backlog) forgetOld(now time.Time) {
+	grown := map[ids.Run]time.Time{}
+	for key, s := range b.stretches {
+		if s.grown.After(grown[key.run]) {
+			grown[key.run] = s.grown
+		}
+	}
+	runs := slices.SortedFunc(maps.Keys(grown), func(x, y ids.Run) int { return cmp.Or(grown[y].Compare(grown[x]), cmp.Compare(y, x)) })
+	maps.DeleteFunc(b.stretches, func(key stretchKey, s *stretch) bool {
+		return now.Sub(s.grown) > LateNews || slices.Index(runs, key.run) >= mostBacklogs
+	})
+	// A change that was meant waits unseen for the next run.
+	b.Found = slices.DeleteFunc(b.Found, func(f lateFinding) bool { return now.After(f.Until) && !f.Finding.Meant })
+}
+
+func (b *Backlog) record() *BacklogRecord {
+	record := b.BacklogRecord
+	if record.Found = slices.Clone(b.Found); len(b.menus) > 0 {
+		last := b.menus[len(b.menus)-1]
+		record.Tracks = maps.Collect(maps.All(b.Tracks))
+		maps.DeleteFunc(record.Tracks, func(_ histogram.ID, r trackRecord) bool { return r.Menu != last.menu })
+		for id, t := range last.tracks {
+			record.Tracks[id] = t.record()
+		}
+	}
+	return &record
+}
+
+// CallMeant is as for a [Watcher]. The next run is the next whose counts begin to arrive.
+func (b *Backlog) CallMeant(ofBoards bool) *BacklogRecord {
+	changed := false
+	for i := range b.Found {
+		if found := &b.Found[i].Finding; (found.Board >= 0) == ofBoards && !found.Meant {
+			found.Meant, changed = true, true
+		}
+	}
+	if !changed {
+		return nil
+	}
+	return b.record()
+}
+
+// Findings returns the changes that stand, by board and histogram.
+func (b *Backlog) Findings() (findings []Finding) {
+	for _, f := range b.Found {
+		if !b.checked.After(f.Until) {
+			findings = append(findings, f.Finding)
+		}
+	}
+	slices.SortFunc(findings, Compare)
+	return findings
+}
