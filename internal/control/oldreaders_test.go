@@ -29,3 +29,23 @@ func TestAProgramThatIsTooOldForAMenuIsToldSo(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEarlierReaderIsNotToldThatARunHasEndedWhileItAwaitsFeeders(t *testing.T) {
+	old, present := siteversion.Range{Newest: siteversion.Third}, siteversion.Spoken()
+	for name, c := range map[string]struct {
+		caller caller
+		site   siteversion.Version
+		exact  bool
+	}{
+		"an old reader":                     {caller{speaks: old}, siteversion.Third, true},
+		"an old operator, who stops runs":   {caller{speaks: old, canOperate: true}, siteversion.Third, false},
+		"an old operator, who may not":      {caller{speaks: old, canOperate: true}, siteversion.Fourth, true},
+		"a user's run control":              {caller{canOperate: true}, siteversion.Fourth, false},
+		"this program, which can undo that": {caller{speaks: present}, siteversion.Fourth, false},
+	} {
+		l := &leader{}
+		if l.version.Store(&versionState{version: c.site}); l.takesEndedAsFinal(c.caller) != c.exact {
+			t.Errorf("%s gets the exact list: %v", name, !c.exact)
+		}
+	}
+}

@@ -66,6 +66,8 @@ type caller struct {
 	who string
 	// isNode means that the caller holds a node's credentials, which no revocation can end.
 	isNode bool
+	// canOperate means that its credentials may start and stop runs.
+	canOperate bool
 	// changed is set once the request has had an effect. For a change of the ledger, that is an entry in the history.
 	changed *atomic.Bool
 	// idle is set if the ledger knows that no try of the command has had anything to do.
@@ -199,7 +201,8 @@ func route[Request, Reply any](mux *http.ServeMux, s *server, call rpc.Call[Requ
 		if err := decode(body, &request); err != nil {
 			return nil, rpc.ErrInvalid.With("the request to %s is not valid JSON for it: %v", call.Path, err)
 		}
-		c := caller{ctx: r.Context(), who: describe(peer, r), isNode: peer.Role == credentials.Node, changed: new(atomic.Bool), idle: new(atomic.Bool), speaks: rpc.SpeaksOf(r)}
+		c := caller{ctx: r.Context(), who: describe(peer, r), isNode: peer.Role == credentials.Node, canOperate: peer.CanOperate(),
+			changed: new(atomic.Bool), idle: new(atomic.Bool), speaks: rpc.SpeaksOf(r)}
 		if token := r.Header.Get(rpc.CommandHeader); len(token) > maxTokenBytes {
 			return nil, rpc.ErrInvalid.With("%s may have at most %d bytes", rpc.CommandHeader, maxTokenBytes)
 		} else if token != "" {

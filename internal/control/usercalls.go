@@ -28,13 +28,21 @@ var errNoMenuChosen = rpc.ErrConflict.With("nobody has chosen a menu for these b
 
 func (l *leader) runs(c caller, _ rpc.None) ([]model.RunInfo, error) {
 	runs, err := read(l, c, (*ledger.Ledger).Runs)
-	for i := range runs {
-		runs[i] = runs[i].ForRunControl()
+	if !l.takesEndedAsFinal(c) {
+		for i := range runs {
+			runs[i] = runs[i].ForRunControl()
+		}
 	}
 	if c.speaks.Newest >= siteversion.Fourth {
 		model.AbridgeRuns(runs)
 	}
 	return runs, err
+}
+
+// takesEndedAsFinal reports whether a caller is an earlier program that reads runs. It knows nothing of runs that await their
+// feeders, so it would export a part of one as the whole. While such a program may still stop runs, its operator is excepted.
+func (l *leader) takesEndedAsFinal(c caller) bool {
+	return c.speaksSiteVersion() && c.speaks.Newest < siteversion.Fourth && (!c.canOperate || l.siteVersion() >= siteversion.Fourth)
 }
 
 func (l *leader) menus(c caller, _ rpc.None) ([]model.Menu, error) {
