@@ -278,7 +278,9 @@ func (t *turn) reportLoss(loss *verify.LossError) (isNew bool) {
 		t.mover.losses.add(loss)
 		return true
 	}
-	if isNew = j.noteLoss(loss) != nil; isNew && j.stop != nil {
+	// An attempt that has yet to write its first manifest may be mending this very loss, which can take long.
+	mending := !j.resumed && loss.File == destination.ManifestName && len(loss.Blocks) == 0
+	if isNew = j.noteLoss(loss) != nil; isNew && j.stop != nil && !mending {
 		j.stop() // only a new attempt looks again at files that it has placed
 	}
 	return isNew

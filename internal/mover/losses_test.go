@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -61,4 +62,15 @@ func TestASuspicionPausesFreeingEvenOfABatchThatHasBeenChecked(t *testing.T) {
 			t.Error("freeing does not go on once the suspicion is cleared")
 		}
 	})
+}
+
+func TestFindingADamagedManifestAgainDoesNotInterruptItsMending(t *testing.T) {
+	m, to, stopped := inTurn(t), site.Destination{URL: "file:///tape"}, false
+	j := m.turn.newJob(nodeapi.RunWork{}, to)
+	j.stop, m.turn.jobs[jobKey{0, to.URL}] = func() { stopped = true }, j
+	for _, j.resumed = range []bool{false, true} {
+		if m.turn.reportLoss(&verify.LossError{To: to.URL, File: destination.ManifestName}); stopped != j.resumed {
+			t.Errorf("the attempt has written a manifest: %v; it is stopped: %v", j.resumed, stopped)
+		}
+	}
 }

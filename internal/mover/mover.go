@@ -60,7 +60,9 @@ func Run(ctx context.Context, env node.Env) error {
 		defer reader.Close()
 		scratch := filepath.Join(env.Dir, "tables")
 		_ = os.RemoveAll(scratch) // what an earlier process left costs only room
-		Serve(ctx, Config{Node: env.Node, Boot: env.Boot, Site: env.Site, Control: env.Control, Reader: reader, Scratch: scratch, Log: env.Log, SiteVersion: env.SiteVersion})
+		// The version comes with the orders, while the node's own can be a moment behind them.
+		version := func() siteversion.Version { return max(env.SiteVersion(), env.Control.Notice().Version) }
+		Serve(ctx, Config{Node: env.Node, Boot: env.Boot, Site: env.Site, Control: env.Control, Reader: reader, Scratch: scratch, Log: env.Log, SiteVersion: version})
 		return ctx.Err()
 	})
 	return group.Wait()

@@ -4,9 +4,9 @@
 
 **Cause.** "Up to date" had three definitions. The movers and `transfer status` compared the flags' edition only once a run had drained, and before that only counts of blocks. `lumi --from` printed the time of the last operator's flag, in whole seconds.
 
-**Fix.** `RunCopy.LacksFlags` compares the edition for any run, and the movers, their queue and `transfer status` use it. Control dates its own changes too. `lumi --from` prints what makes up the edition: the number of the last change, its exact time, and whether the check was unfinished.
+**Fix.** `RunCopy.LacksFlags` compares the edition for any run, and the movers, their queue and `transfer status` use it. Control dates its own changes too. `lumi --from` prints what makes up the edition: the number of the last change, its exact time, and whether the check was unfinished. In a bucket with versions, a flag of a checked block no longer waits up to 15 minutes for the next manifest.
 
-**Tests.** `TestAFlagIsWorkWhileItsRunWaitsForStageTwo`, `TestARunThatWaitsForStageTwoCountsAsWaitingWhileItsCopyLacksAFlag`, `TestFlagsAreKeptByRunAndOutdateItsCopies` and `TestTwoEditionsOfTheFlagsNeverReadAlike`.
+**Tests.** `TestAFlagIsWorkWhileItsRunWaitsForStageTwo`, `TestARunThatWaitsForStageTwoCountsAsWaitingWhileItsCopyLacksAFlag`, `TestAFlagOfACheckedBlockDoesNotWaitForAVersionedBucketsNextManifest`, `TestFlagsAreKeptByRunAndOutdateItsCopies` and `TestTwoEditionsOfTheFlagsNeverReadAlike`.
 
 **Cost.** The notice has changed. A flag makes a mover resume a waiting run, which checks the size of each of its files.
 

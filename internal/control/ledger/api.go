@@ -145,10 +145,6 @@ func (l *Ledger) StorePayload(hash string, segments []segment.ID, now time.Time)
 	return l.releases.StorePayload(hash, segments, now)
 }
 
-func (l *Ledger) FinishUpgrade(who string, request userapi.FinishUpgrade, now time.Time) (siteversion.Version, error) {
-	return l.versions.FinishUpgrade(who, request, now)
-}
-
 func (l *Ledger) HearProgram(beat *nodeapi.Heartbeat, now time.Time) error {
 	return l.versions.HearProgram(beat, now)
 }

@@ -22,7 +22,9 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // maxRunsForMover bounds a mover's orders. They have so many runs to free, and so many for each need of each destination.
@@ -241,4 +243,15 @@ func (mv *movers) TrustDestinations(who string, now time.Time, replaced ...strin
 func strangeStorage(mover, url string) string {
 	return fmt.Sprintf("%s finds other storage at %s than the site has been copying to, and writes nothing there. "+
 		"If the mount is missing on its machine, mount it. Only if you have replaced the storage, give `kestrel transfer trust %[2]s`", mover, url)
+}
+
+// FinishUpgrade is as in bulletin.Versions. At the fourth site version, it also has the movers guard the manifests that
+// have flags, as manifest.Manifest.Guard explains.
+func (l *Ledger) FinishUpgrade(who string, request userapi.FinishUpgrade, now time.Time) (siteversion.Version, error) {
+	before := l.SiteVersion()
+	version, err := l.versions.FinishUpgrade(who, request, now)
+	if before < siteversion.Fourth && l.SiteVersion() >= siteversion.Fourth {
+		l.transfers.RewriteFlaggedManifests()
+	}
+	return version, err
 }

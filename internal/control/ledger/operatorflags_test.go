@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger/steering"
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
@@ -190,5 +191,29 @@ func TestARunThatWaitsForStageTwoCountsAsWaitingWhileItsCopyLacksAFlag(t *testin
 	m.flag(badIn(0, 1, 1))
 	if flagged, after := waitingRuns(false), waitingRuns(true); m.Runs()[0].Drained || before != 0 || flagged != 1 || after != 0 {
 		t.Errorf("%d, %d and %d runs wait before the flag, after it, and once it is copied", before, flagged, after)
+	}
+}
+
+func TestFinishingTheUpgradeHasTheManifestsOfFlaggedRunsGuarded(t *testing.T) {
+	for _, flagged := range []bool{false, true} {
+		m := withMovers(newRig(t, 1))
+		m.txn.Head.SiteVersion = siteversion.Third
+		m.cut(2, true)
+		m.park(span(0, 2*blockIDs), 0, 1)
+		m.drain(0, 1)
+		if flagged {
+			m.flag(badIn(0, 1, 1))
+		}
+		m.pass(tracker.SilentAfter)
+		m.report("mover-0")
+		has := model.RunCopy{Complete: ids.Of(ids.Range{End: 2}), Finished: true, Flags: m.Runs()[0].Flags.Edition()}
+		m.reports["mover-0"].Copies = []nodeapi.CopyReport{{Run: 1, URL: tapeURL, RunCopy: has}, {Run: 1, URL: cloudURL, RunCopy: has}}
+		m.report("mover-0")
+		m.allRun(thisProgram)
+		before := m.Runs()[0].Transferred
+		_, err := m.FinishUpgrade("op", userapi.FinishUpgrade{To: siteversion.Fourth}, m.clock)
+		if m.report("mover-0"); err != nil || !before || m.Runs()[0].Transferred == flagged { // that report was already on its way
+			t.Errorf("flagged: %v; %v; the run is %+v", flagged, err, m.Runs()[0])
+		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/site"
 )
@@ -37,6 +38,7 @@ type destinationMount struct {
 	path, disk string // they differ while it is not mounted
 	// excused names the files that were harmed once they were due. A mover may have read them back just before.
 	excused map[string]bool
+	harmed  bool // some file has been
 }
 
 // playWithMovers plays a seed's ordinary schedule with movers, and with their destinations in an empty folder. It must be
@@ -48,7 +50,7 @@ func playWithMovers(seed uint64, menus []model.Menu, dir string, trace io.Writer
 		w.transferPolicy = site.Transfer{FreeAfter: new(pick(w, 0, 4*time.Second, 8*time.Second))}
 		for i := range d.mounts {
 			path := filepath.Join(dir, fmt.Sprint("tape-", i))
-			d.mounts[i] = &destinationMount{path, path, map[string]bool{}}
+			d.mounts[i] = &destinationMount{path: path, disk: path, excused: map[string]bool{}}
 			w.transferPolicy.To = append(w.transferPolicy.To, site.Destination{URL: "file://" + path})
 		}
 		w.menus, w.family, w.noAftermath, w.leftToMovers = menus, ordinary, true, d.unfinished
@@ -112,6 +114,7 @@ func (d *destinations) harm(m *destinationMount, pattern string, all bool, spoil
 		name := filepath.Base(file)
 		d.logf("%s in %s is harmed", file, m.path)
 		d.must(spoil(filepath.Join(m.disk, file)))
+		m.harmed = true
 		due, isArchive := d.due[name]
 		if !isArchive {
 			continue
@@ -147,6 +150,15 @@ func (d *destinations) keepTrusting() {
 		}
 		d.operator.after(3*time.Second, d.keepTrusting)
 	})
+}
+
+// reported takes a mover's report. Restarts, pauses and missing mounts must not pass for losses.
+func (d *destinations) reported(report nodeapi.MoverReport) {
+	for _, m := range d.mounts {
+		if loss := report.Losses["file://"+m.path]; loss != "" && !m.harmed {
+			d.failf("false loss: %s reports that %s", report.Node, loss)
+		}
+	}
 }
 
 // archive is the bytes that the stores were given for the archive with this file's name.

@@ -171,6 +171,7 @@ func askAsMover[Reply any](ctx context.Context, n moverNode, do func(*ledger.Led
 func (n moverNode) MoverSync(ctx context.Context, report nodeapi.MoverReport) (nodeapi.MoverOrders, error) {
 	report = sent(report)
 	return askAsMover(ctx, n, func(l *ledger.Ledger, now time.Time) (nodeapi.MoverOrders, error) {
+		n.destinations.reported(report)
 		return l.MoverSync(sent(report), now) // the call may be served twice
 	})
 }

@@ -120,6 +120,7 @@ func (t *transfer) list(ctx context.Context, watch int) (news []outcome, err err
 			}
 		}
 		if err == nil {
+			t.lastWritten = m.Run
 			t.supervised(func(s Supervisor) { s.Listed(ctx, m) })
 		}
 	}

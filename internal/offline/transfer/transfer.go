@@ -36,8 +36,6 @@ const (
 	// maxFailures ends a transfer early, since that many failed blocks probably have one cause, such as the
 	// destination.
 	maxFailures = 8
-	// longestCheckpointPeriod bounds how long a block that has been copied can wait to be listed, and so to be freed.
-	longestCheckpointPeriod = 15 * time.Minute
 )
 
 // Config says what to transfer.
@@ -102,9 +100,10 @@ type transfer struct {
 	listingTook time.Duration
 
 	// These belong to the goroutine that writes the manifest.
-	fetched  map[string]bool // menus
-	watched  verify.Watch
-	releases releaseFiles
+	fetched     map[string]bool // menus
+	lastWritten model.RunInfo   // as the last manifest has it
+	watched     verify.Watch
+	releases    releaseFiles
 
 	mu         sync.Mutex
 	run        model.RunInfo
@@ -294,9 +293,10 @@ func (t *transfer) copyRest(ctx context.Context) error {
 		return t.freeListed(ctx, news)
 	}
 	group, working := errgroup.WithContext(ctx)
-	placed := make(chan struct{})
+	placing, placed := context.WithCancel(working)
+	defer placed()
 	group.Go(func() error {
-		defer close(placed)
+		defer placed()
 		for {
 			done, err := t.pass(working, func(model.Block) bool { return true })
 			if done || err != nil {
@@ -308,16 +308,12 @@ func (t *transfer) copyRest(ctx context.Context) error {
 		}
 	})
 	group.Go(func() error {
-		for {
-			select {
-			case <-placed:
-				return nil
-			case <-time.After(t.checkpointPeriod()):
-				if err := checkpoint(working, verify.FilesWatched); err != nil {
-					return err
-				}
+		for t.awaitCheckpoint(placing) {
+			if err := checkpoint(working, verify.FilesWatched); err != nil {
+				return err
 			}
 		}
+		return nil
 	})
 	if err := group.Wait(); err != nil {
 		return err
@@ -329,14 +325,4 @@ func (t *transfer) tell(fn func()) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	fn()
-}
-
-// checkpointPeriod grows with the run, since the whole manifest is written each time. Storage that keeps every
-// version gets manifests at geometrically growing intervals, so that together they are only a few times the last one.
-func (t *transfer) checkpointPeriod() (period time.Duration) {
-	t.tell(func() { period = time.Second + time.Duration(min(t.run.Blocks, 30_000))*time.Millisecond })
-	if t.writer.KeepsVersions() {
-		period = max(period, min(time.Since(t.began)/3, longestCheckpointPeriod))
-	}
-	return period
 }

@@ -115,6 +115,22 @@ func (tr *Transfers) NoteReturn(f *timeline.Fill, block uint64) {
 	tr.renewTurn() // also if no record has changed, since a report may be on its way
 }
 
+// RewriteFlaggedManifests has the movers write the manifests of the runs with flags once more.
+func (tr *Transfers) RewriteFlaggedManifests() {
+	changed := false
+	for _, r := range tr.fills.Runs {
+		for url, has := range tr.Of(r.Number).Copies {
+			if has.Flags != 0 && r.Flags.Changes > 0 {
+				has.Flags, changed = 0, true
+				tr.SetCopy(r.Number, url, has)
+			}
+		}
+	}
+	if changed {
+		tr.renewTurn()
+	}
+}
+
 // renewTurn makes the holder of the turn begin again from the records, which its next report would otherwise overwrite.
 func (tr *Transfers) renewTurn() {
 	if tr.Current.Mover != "" {
