@@ -151,6 +151,9 @@ func (t *transfer) note(o outcome) error {
 	defer t.mu.Unlock()
 	t.own[o.File] = t.own[o.File] || o.File == manifest.SiteFile(o.block) || t.Tables
 	o.Adopted = o.File != "" && !t.own[o.File]
+	if t.Tables { // their manifest has no records
+		o.Record = nil
+	}
 	t.noteRevised(o.Entry)
 	t.entries[o.Block], t.news, t.changed = o.Entry, append(t.news, o), true
 	delete(t.failures, o.Block)
