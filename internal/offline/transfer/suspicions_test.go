@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer"
+	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -112,7 +113,9 @@ func TestAFileThatWasOnceMisreadIsNotClearedByReadingWell(t *testing.T) {
 	r.spoil(1)
 	suspected := folder.FilesLost(files, ids.Of(ids.One(1))).After(folder.ReadBack(r.Context(), files[1]))
 	r.spoil(1) // which flips the bit back
-	if loss, err := verify.Confirm(r.Context(), suspected, nil); loss == nil {
-		t.Error(err)
+	for _, suspected := range []*verify.LossError{suspected, folder.ManifestLost(nil).After(manifest.ErrAltered)} {
+		if loss, err := verify.Confirm(r.Context(), suspected, nil); loss == nil {
+			t.Errorf("%v: %v", suspected, err)
+		}
 	}
 }

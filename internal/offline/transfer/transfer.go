@@ -248,7 +248,7 @@ func (t *transfer) resume(ctx context.Context) error {
 		t.own[name] = damage == nil
 	}
 	if damage != nil {
-		if _, err := t.recordLoss(ctx, t.folder.ManifestLost(nil)); err != nil {
+		if _, err := t.recordLoss(ctx, t.folder.ManifestLost(nil).After(damage)); err != nil {
 			return err
 		}
 		if err := t.mend(ctx, damage); err != nil {

@@ -117,7 +117,7 @@ func (p *place) checkHolds(ctx context.Context, run model.RunInfo, blocks []mode
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) || manifest.Damaged(err) {
-		return p.ManifestLost(nil)
+		return p.ManifestLost(nil).After(err)
 	} else if err != nil {
 		return err
 	} else if err := p.CheckOwn(m, run); err != nil {

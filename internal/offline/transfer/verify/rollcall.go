@@ -171,7 +171,7 @@ func (f *Folder) settledFiles(ctx context.Context, run model.RunInfo) ([]manifes
 		}
 		return nil, f.ManifestLost(all)
 	case manifest.Damaged(err):
-		return nil, f.ManifestLost(nil)
+		return nil, f.ManifestLost(nil).After(err)
 	case err != nil && !outOfBounds(err):
 		return nil, fmt.Errorf("checking that the destination has kept run %d: %w", run.Number, err)
 	}

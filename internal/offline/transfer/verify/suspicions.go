@@ -100,7 +100,7 @@ func (f *Folder) lookAgain(ctx context.Context, s *LossError, sole bool) (*LossE
 		return nil, nil
 	case len(s.sought) > 0 && (sole || s.OnlyCopy || s.File != ""): // nobody can have had a reason to replace it
 		return s.narrowed(failing), nil
-	case s.release != "" && s.misread:
+	case len(s.sought) == 0 && s.misread:
 		return s, nil
 	case s.release != "":
 		return f.lookAgainAtRelease(ctx, s)
