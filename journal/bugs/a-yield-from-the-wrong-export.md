@@ -17,4 +17,6 @@ Dropping the blocks without being asked was set aside. A folder can hold two str
 
 **Tests.** `TestTheRecipeGivesTheTrueYieldOrARefusal` compares three exports with the truth, through changes of stream, whole share and prescale, and a block with two menus. The others are `TestOneStreamsFilesDoNotHideThatAnothersAreMissing` and `TestABlockThatClosesAfterTheCheckOfAFolderIsNotGood`.
 
+A real site also took a run through three switches, a mask and a move that removed the whole share, with a true yield of 0.5. The exports of two streams and of all saved events were refused without `--stream`, and gave 0.497, 0.499 and 0.512 with it. Its destination gave the same.
+
 **Cost.** `lumi --line` lists the blocks once more. A folder in which one of several exports is partial no longer passes without `--line` or `--stream`.

@@ -11,6 +11,6 @@
 - A lane gives each summary to the task as soon as it has made it (`Case.KeepSummary`). The task keeps 16 MiB in memory, and the rest in its file.
 - The writer's window halves until it fits, down to one event, and a parcel has at most 16 MiB of summaries. That also bounds a window of large whole events, which could have had 512 MiB.
 
-**Tests.** `TestAHotStreamIsJudgedInBoundedMemory` has a case of large summaries, and its limit fell from 80 to 32 MiB. `TestAPipelineHoldsNoSummaryThatItsCallerKeeps` covers the pipeline. On three cores the tester's script showed a rise of 307 MiB before the fix, and of 76 to 105 MiB in three runs after it. That includes the collector's slack, the stores' buffers and two tasks.
+**Tests.** `TestAHotStreamIsJudgedInBoundedMemory` has a case of large summaries, and its limit fell from 80 to 32 MiB. `TestAPipelineHoldsNoSummaryThatItsCallerKeeps` covers the pipeline. On three cores the tester's script showed a rise of 307 MiB before the fix, and of 72 to 105 MiB in six runs after it. That includes the collector's slack, the stores' buffers and two tasks.
 
-**Cost.** A task whose events average over 256 KB reads up to 16 MiB in vain for each halving of its window, which happens at most six times unless the sizes change. Summaries go to the node's disk from 16 MiB on, in place of 32.
+**Cost.** A task whose events average over 256 KB reads up to 16 MiB in vain for each halving of its window, which happens at most six times unless the sizes change. Summaries go to the node's disk from 16 MiB on, in place of 32. Archiving a million small summaries took 1.62 to 1.67 s, and 1.64 to 1.65 s before, in three alternate runs each.
