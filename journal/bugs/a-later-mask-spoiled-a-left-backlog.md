@@ -8,6 +8,6 @@ A start left a backlog in the spills, and a readout was masked in the next fill.
 
 **Fix.** The present mask does not count while the fill's backlog is unbuilt, until the readout has been silent for `write_off_after`. `node absent` ends the wait sooner.
 
-**Test.** `TestAMaskOfTheNextFillLeavesABacklogWaitingForItsReadout`.
+**Test.** `TestAMaskOfTheNextFillLeavesABacklogWaitingForItsReadout`. The tester's script then lost nothing, in one run of each case.
 
 **Cost.** If the readout is dead for good, the backlog stays in the spills for that long, counted afresh by each new dispatcher.
