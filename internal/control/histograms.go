@@ -131,7 +131,6 @@ func (l *leader) saveHistograms() {
 
 // checkContents holds the histograms that have alarms against their references, in every run whose counts grow.
 func (l *leader) checkContents() {
-	l.monitor.CheckContents(l.histograms.WithAlarms, time.Now())
 	growth, runs := l.histograms.TakeGrowth(), map[ids.Run]model.RunInfo{}
 	for i := range growth {
 		g := &growth[i]
@@ -148,6 +147,7 @@ func (l *leader) checkContents() {
 		}
 	}
 	l.monitor.CheckBacklog(growth, time.Now())
+	l.monitor.CheckContents(l.histograms.WithAlarms, time.Now())
 }
 
 func (l *leader) askHistograms(_ caller, question nodeapi.HistogramQuestion) (nodeapi.HistogramAnswer, error) {

@@ -43,14 +43,14 @@ func (m *Monitor) CheckContents(counts func(run ids.Run, menu string) ([]model.H
 	m.noteNewChanges(before, m.changes.Findings())
 }
 
-// CheckBacklog follows each CheckContents, with the counts that have arrived since the last call. It checks those that
+// CheckBacklog comes before each CheckContents, with the counts that have arrived since the last call. It checks those that
 // CheckContents does not, which are of other runs and menus.
 func (m *Monitor) CheckBacklog(growth []changes.Growth, now time.Time) {
-	_, taking := m.moment(now)
+	at, taking := m.moment(now)
 	m.looking.Lock()
 	defer m.looking.Unlock()
 	before := m.standingChanges(taking)
-	if record := m.backlogChanges.Check(growth, &m.changes, taking, now); record != nil {
+	if record := m.backlogChanges.Check(growth, &m.changes, at.Run, now); record != nil {
 		m.keepBacklogChanges(record)
 		m.noteNewChanges(before, m.backlogChanges.Findings())
 	}

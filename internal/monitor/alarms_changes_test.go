@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -195,9 +196,44 @@ func TestABacklogStartsFromWhatTheBeamHasShownToBeUsual(t *testing.T) {
 	if r.CheckBacklog([]changes.Growth{g}, r.now); r.drain(2, nil) {
 		t.Error("the counts of the run that is taking beam are checked twice")
 	}
-	r.run().Ended = true
+	r.nextRun()
 	r.pass(1, nil)
 	if r.CheckBacklog([]changes.Growth{g}, r.now); !r.drain(2, nil) {
 		t.Error("the rest of the run raises no alarm")
+	}
+}
+
+func TestABurstInABacklogOfLongBlocksRaisesNothing(t *testing.T) {
+	for burstAt := uint64(40); burstAt < 64; burstAt++ {
+		r := newRig(t)
+		for second := range uint64(80) {
+			g := massGrowth(12, second/20, second/20+1, map[bool]int{false: 1, true: 2}[second-burstAt < 2])
+			g.BlockLength, g.Reference = 20*time.Second, &model.ReferenceHistogram{Run: 1, Events: 5000, Cells: []uint64{0, 5000, 0, 0}}
+			if r.CheckBacklog([]changes.Growth{g}, r.now); r.drain(1, nil) {
+				t.Fatalf("a burst in second %d raises the alarm", burstAt)
+			}
+		}
+	}
+}
+
+func TestAChangeThatDrainsAtOnceInThePresentRunIsShown(t *testing.T) {
+	r, sum := newRig(t), massGrowth(1, 0, 0, 1).Histogram
+	sum.Reference = &model.ReferenceHistogram{Run: 9, Events: 5000, Cells: []uint64{0, 5000, 0, 0}}
+	arrive := func(first, end uint64, peak int) {
+		g := massGrowth(1, first, end, peak)
+		sum.Cells = slices.Clone(sum.Cells)
+		sum.Events, sum.Cells[peak] = sum.Events+g.Events, sum.Cells[peak]+g.Events
+		r.CheckBacklog([]changes.Growth{g}, r.now)
+		r.CheckContents(func(ids.Run, string) ([]model.Histogram, error) { return []model.Histogram{sum}, nil }, r.now)
+		r.pass(1, nil)
+	}
+	arrive(0, 0, 1)
+	arrive(0, 25, 2)
+	r.recorded(histogramChanged, "mass shows")
+	for block := range uint64(10) {
+		arrive(25+block, 26+block, 1)
+	}
+	if raised, _ := r.logbook.Raised(histogramChanged); raised {
+		t.Error("the alarm outlasts the repair")
 	}
 }

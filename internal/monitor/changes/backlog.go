@@ -87,9 +87,9 @@ type stretch struct {
 	found   map[int]*Finding
 }
 
-// Check takes the counts that have arrived since the last call, and leaves out those that live has just checked if taking
-// is set. It returns a record if one is due to be stored.
-func (b *Backlog) Check(growth []Growth, live *Watcher, taking bool, now time.Time) *BacklogRecord {
+// Check takes the counts that have arrived since the last call. taking is the run that is taking beam, or 0. The counts that
+// live follows there are left to it, and it is only told their blocks. Check returns a record if one is due to be stored.
+func (b *Backlog) Check(growth []Growth, live *Watcher, taking ids.Run, now time.Time) *BacklogRecord {
 	before := b.Findings()
 	if live.Source != b.Source {
 		if b.Source != 0 {
@@ -99,10 +99,14 @@ func (b *Backlog) Check(growth []Growth, live *Watcher, taking bool, now time.Ti
 	}
 	for _, g := range growth {
 		key := stretchKey{g.Run, g.Menu, g.Spec.ID()}
-		if taking && g.Run == live.Run && live.tracks[key.id] != nil || g.Run < b.SourceSince && g.Reference == nil {
-			continue
+		switch t := live.tracks[key.id]; {
+		case g.Run == taking && g.Run == live.Run && t != nil:
+			if t.blockLength = g.BlockLength; g.Spec.Stage == 2 {
+				t.blocks.AddSet(g.Blocks)
+			}
+		case g.Run >= b.SourceSince || g.Reference != nil:
+			b.grow(key, g, live, now)
 		}
-		b.grow(key, g, live, now)
 	}
 	inOrder := func(x, y stretchKey) int { return cmp.Or(cmp.Compare(x.run, y.run), cmp.Compare(x.id, y.id)) }
 	for _, key := range slices.SortedFunc(maps.Keys(b.stretches), inOrder) {
@@ -177,7 +181,7 @@ func (b *Backlog) advance(key stretchKey, now time.Time) {
 	s := b.stretches[key]
 	t, judged := s.track, s.windows[0].events
 	at := Moment{Time: now, Place: Place{key.run, s.Blocks.Span().End}, Excused: s.Masked}
-	at.beam = time.Duration(max(s.Blocks.Len(), 2)-2) * s.BlockLength // the first and last blocks may have given only a few events
+	at.blocks, at.blockLength = s.Blocks.Len(), s.BlockLength
 	t.windows, t.Found = s.windows, s.found
 	b.unsaved = t.advance(s.Histogram, at) || b.unsaved
 	if s.windows, t.Found = t.windows, nil; s.windows[0].events == judged {

@@ -40,8 +40,9 @@ type Moment struct {
 	Menu   string
 	// Excused has the boards that are not to be judged or learnt from, because their trouble is known.
 	Excused parcel.Set
-	// beam is the least beam time that the counts cover. It is 0 for the run that is taking beam, whose counts go by Time.
-	beam time.Duration
+	// blocks is how many of the run's blocks a histogram of stage two has counts from, and blockLength is their beam time.
+	blocks      uint64
+	blockLength time.Duration
 }
 
 // Finding is a change that has lasted.
@@ -97,6 +98,7 @@ func (w *Watcher) Check(histograms []model.Histogram, at Moment) *Record {
 		}
 		tracks[id], t.Spec = t, h.Spec
 		t.follow(h, at, newRun, at.Fill != w.Fill)
+		at.blocks, at.blockLength = t.blocks.Len(), t.blockLength
 		w.unsaved = t.advance(h, at) || w.unsaved
 	}
 	w.Record, w.tracks = Record{Source: at.Source, Fill: at.Fill, Run: at.Run}, tracks

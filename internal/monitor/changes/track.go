@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/histogram"
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/proto/model"
 )
@@ -30,6 +31,9 @@ type track struct {
 	first   sample
 	windows [len(windowLengths)]window
 	judged  time.Time // when a window was last full
+	// blocks are those of the run that is taking beam from which stage two has given counts, since the windows were restarted.
+	blocks      ids.Set
+	blockLength time.Duration
 }
 
 // trackRecord is what the next leader needs of a track.
@@ -52,8 +56,8 @@ type trackRecord struct {
 
 // window is the period whose counts are being gathered.
 type window struct {
-	began time.Time
-	beam  time.Duration // as in the Moment when it began
+	began  time.Time
+	blocks uint64 // as in the Moment when it began
 	// cells and events are the run's counts when it began.
 	cells  []uint64
 	events uint64
@@ -61,6 +65,12 @@ type window struct {
 	start, before Place
 	excused       parcel.Set
 	streaks       map[int]streak // by row
+}
+
+// beamUpTo is the least beam time that the window's counts cover. The run's first block and its latest may have given only
+// a few events.
+func (w *window) beamUpTo(at Moment) time.Duration {
+	return max(time.Duration(at.blocks)-time.Duration(max(w.blocks, 1))-1, 0) * at.blockLength
 }
 
 // streak counts the latest windows in which a row has differed.
@@ -119,6 +129,7 @@ func (l *layout) unpack(p packed) (_ sample, sound bool) {
 // restart begins all windows at these counts of the run.
 func (t *track) restart(cells []uint64, events uint64, at Moment) {
 	before := at.Place
+	t.blocks = nil
 	if t.windows[0].streaks == nil { // a new leader cannot tell when a change began that shows from its first window on
 		before.Block = 0
 	}
@@ -138,7 +149,7 @@ func (t *track) advance(h model.Histogram, at Moment) (learnt bool) {
 		w := &t.windows[i]
 		w.excused = w.excused.Union(at.Excused)
 		span := time.Duration(length) * shortestWindow
-		byBeam, byEvents := int((at.beam-w.beam)/span), int((h.Events-w.events)/uint64(length*leastEvents))
+		byBeam, byEvents := int(w.beamUpTo(at)/span), int((h.Events-w.events)/uint64(length*leastEvents))
 		if at.Time.Sub(w.began) < span-Period/2 && byBeam == 0 || byEvents == 0 {
 			continue
 		}
@@ -159,7 +170,7 @@ func (t *track) advance(h model.Histogram, at Moment) (learnt bool) {
 			t.note(w, verdicts, against, periods)
 			learnt = t.unlearn(diluted) || learnt
 		}
-		*w = window{began: at.Time, beam: at.beam, cells: h.Cells, events: h.Events, start: at.Place, before: w.start, streaks: w.streaks}
+		*w = window{began: at.Time, blocks: at.blocks, cells: h.Cells, events: h.Events, start: at.Place, before: w.start, streaks: w.streaks}
 	}
 	return learnt
 }
