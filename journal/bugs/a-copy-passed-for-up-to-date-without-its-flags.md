@@ -11,3 +11,5 @@
 **Cost.** The notice has changed. A flag makes a mover resume a waiting run, which checks the size of each of its files.
 
 **Not taken.** `run list --json` could have had the edition as one number. But that number changes when a check ends, and a finished run's row is meant to change only with news. Nothing brings control's late flag to a folder that no mover tends, since no node need be able to write there. Such a copy can now be told to be outdated.
+
+**A script that no longer runs.** `late_stuck_flag_never_reaches_a_freed_run.py` needs a quiet board's last blocks to count as good before control flags them, and since blocks need evidence they do not. A copy without that condition, and with the same verdict, passed three times of three.

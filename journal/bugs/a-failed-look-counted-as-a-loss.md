@@ -12,6 +12,6 @@
 - The first version read every file again, and cleared it if it read well. An existing test, with a sector that fails once, showed that this would have excused failing storage. Only absence now gets a second look.
 - A suspicion could have waited for as long as its destination was down. It stands after 15 s instead, so that no outage can hide a loss.
 
-**Tests.** `TestOnlyEvidenceClearsASuspicion`, `TestAMoverReportsAMissingFileButNoMissingMount`, `TestAMoverWritesNothingToABareMountPoint`, `TestAFileThatWasOnceMisreadIsNotClearedByReadingWell`, `TestAListedTableIsMadeAgainOnlyForAnotherRecipe` and `TestASuspicionPausesFreeingEvenOfABatchThatHasBeenChecked`.
+**Tests.** `TestOnlyEvidenceClearsASuspicion`, `TestAMoverReportsAMissingFileButNoMissingMount`, `TestAMoverWritesNothingToABareMountPoint`, `TestAFileThatWasOnceMisreadIsNotClearedByReadingWell`, `TestAListedTableIsMadeAgainOnlyForAnotherRecipe` and `TestASuspicionPausesFreeingEvenOfABatchThatHasBeenChecked`. `TestMovers` now fails on any loss at a destination that was not harmed, which seed 94 did with `Confirm` taken out. Its movers still make no tables, and a paused one still touches its files, so only the scripts show those cases whole.
 
 **Cost.** A suspicion takes two looks at the lock or mark and at most one reading of the manifest before control hears of it. Each attempt lists the marks once more. Before site version 4, a new turn still makes the unrecorded tables again.
