@@ -7,6 +7,7 @@ import (
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/selection/menu/menutest"
 )
 
@@ -31,17 +32,20 @@ func TestEveryBlockOfABacklogKeepsItsOwnCounts(t *testing.T) {
 func TestCountsThatFindNoRoomAreStillEligible(t *testing.T) {
 	const blocks, cells = 100, 400_002
 	r := newWatchedRig(t, menutest.Text+"histograms: {all: {of: toy_particles, x: pt, bins: [400000, 0, 40]}}")
-	b := r.load(toy{Pt: make([]float64, cells+2)})
-	for b.Full = false; b.Block < blocks; b.Block++ {
-		r.judge(t.Context(), b)
+	filler, ev := r.histograms.fillerOf(r.menu), menutest.NewEvaluator(r.menu, menutest.Boards)
+	ev.StageOne(toy{Pt: make([]float64, cells+2)}.View(1, 1), parcel.Setting{}) // a pool might set so slow an event aside
+	var entries menu.Entries
+	filler.Append(&entries, 1, ev)
+	for block := range uint64(blocks) {
+		r.histograms.add(place{filler: filler, block: block}, block, filler.AppendEligible(nil, 1, ev), entries.Places)
 	}
 	if r.histograms.bytes > countsRoom+16*cells {
 		t.Errorf("the counts take %d bytes", r.histograms.bytes)
 	}
 	sums, _ := r.histograms.Take().ByRun(func(_ ids.Fill, block, _ uint64) (ids.Run, uint64) { return 1, block })
-	entries, _ := histogram.Entries(sums[0].Counts)
+	encoded, _ := histogram.Entries(sums[0].Counts)
 	counts := make([]uint64, cells)
-	if e := entries[0]; e.AddTo(counts) != nil || e.Eligible != blocks || e.Events < 16 || e.Events > 24 || counts[1] != e.Events*(cells+2) {
+	if e := encoded[0]; e.AddTo(counts) != nil || e.Eligible != blocks || e.Events < 16 || e.Events > 24 || counts[1] != e.Events*(cells+2) {
 		t.Errorf("the histogram has %d entries, from %d of %d events", counts[1], e.Events, e.Eligible)
 	}
 	if sums[0].Blocks != (ids.Range{End: blocks}) {
