@@ -210,6 +210,8 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [the-farms-share.md](the-farms-share.md): The farm's and the stores' share of the cost.
 - [whose-tail.md](whose-tail.md): How much of the tail is Kestrel's own?
 - [riding-out-a-stall.md](riding-out-a-stall.md): Riding out a stall.
+- [keeping-counts-in-their-runs.md](keeping-counts-in-their-runs.md): Keeping counts in their runs.
+- [setting-packets-aside.md](setting-packets-aside.md): Setting packets aside for a feeder that lags.
 
 ## Bugs
 
@@ -561,3 +563,46 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [the-wait-for-room-held-up-the-next-fill.md](bugs/the-wait-for-room-held-up-the-next-fill.md): The wait of spilled events for room held up the next fill.
 - [waiting-spilled-events-left-no-room-for-a-second-outage.md](bugs/waiting-spilled-events-left-no-room-for-a-second-outage.md): Spilled events that waited left no room for a second outage.
 - [the-launchers-signal-passed-for-an-interruption.md](bugs/the-launchers-signal-passed-for-an-interruption.md): The launcher's own signal passed for an interruption.
+- [a-backlogs-histograms-raised-no-alarm.md](bugs/a-backlogs-histograms-raised-no-alarm.md): A backlog's histograms raised no alarm (Z4).
+- [a-copy-passed-for-up-to-date-without-its-flags.md](bugs/a-copy-passed-for-up-to-date-without-its-flags.md): A copy passed for up to date without its flags (M9).
+- [a-dead-board-made-summaries-whole.md](bugs/a-dead-board-made-summaries-whole.md): A dead board turned a stream of summaries into whole events.
+- [a-departed-store-never-settled.md](bugs/a-departed-store-never-settled.md): After a store had left, one more dead store held up the fill.
+- [a-failed-look-counted-as-a-loss.md](bugs/a-failed-look-counted-as-a-loss.md): A failed look counted as a loss (Z1).
+- [a-first-reading-of-the-load-was-trusted.md](bugs/a-first-reading-of-the-load-was-trusted.md): A needed farm node could be retired on a first reading of the load.
+- [a-hooks-text-could-steer-the-terminal.md](bugs/a-hooks-text-could-steer-the-terminal.md): A hook's text could steer the operator's terminal.
+- [a-hung-mount-or-hook-stopped-other-transfers.md](bugs/a-hung-mount-or-hook-stopped-other-transfers.md): A hung mount or hook stopped other transfers (Z1).
+- [a-lagging-feeder-lost-its-fragments.md](bugs/a-lagging-feeder-lost-its-fragments.md): A feeder that lagged behind its readout's others lost its fragments.
+- [a-later-mask-spoiled-a-left-backlog.md](bugs/a-later-mask-spoiled-a-left-backlog.md): A mask of the next fill spoiled a backlog that was left.
+- [a-lines-histogram-had-stage-ones-constants.md](bugs/a-lines-histogram-had-stage-ones-constants.md): A line's histogram had stage one's constants (Z3).
+- [a-movers-memory-grows-with-its-run.md](bugs/a-movers-memory-grows-with-its-run.md): A mover's memory grows with its run (open).
+- [a-new-leader-counted-a-report-again.md](bugs/a-new-leader-counted-a-report-again.md): A new leader counted a report of histograms again (Z3).
+- [a-reference-run-was-deleted.md](bugs/a-reference-run-was-deleted.md): A reference run's histograms were deleted (Z3).
+- [a-replaced-first-destination-was-not-refilled.md](bugs/a-replaced-first-destination-was-not-refilled.md): A replaced first destination was not refilled.
+- [a-replaced-signal-file.md](bugs/a-replaced-signal-file.md): A replaced signal file was ignored, mixed in, and blamed on the stores.
+- [a-restarted-farm-lost-counts.md](bugs/a-restarted-farm-lost-counts.md): A farm node lost counts as it stopped and as it started (Z3).
+- [a-sample-of-several-streams.md](bugs/a-sample-of-several-streams.md): `menu try` weighed a sample of several streams wrongly.
+- [a-shown-menu-was-too-long-to-switch-to.md](bugs/a-shown-menu-was-too-long-to-switch-to.md): `menu show` printed a menu that was too long to switch to (Z3).
+- [a-spare-lost-an-ended-fills-backlog.md](bugs/a-spare-lost-an-ended-fills-backlog.md): A spare that stood by cost a rebooting holder the backlog of an ended fill.
+- [a-start-gave-up-a-backlog-on-a-slow-link.md](bugs/a-start-gave-up-a-backlog-on-a-slow-link.md): A start gave up a backlog that a former holder was still sending.
+- [a-value-on-an-edge-fell-one-bin-low.md](bugs/a-value-on-an-edge-fell-one-bin-low.md): A value on a bin's edge could count one bin low.
+- [a-woken-mover-gave-the-catalogue-old-checksums.md](bugs/a-woken-mover-gave-the-catalogue-old-checksums.md): A woken mover gave the catalogue old checksums (Z1).
+- [a-yield-from-the-wrong-export.md](bugs/a-yield-from-the-wrong-export.md): The recipe gave a yield from an export that lacked the line's events.
+- [an-earlier-program-stripped-a-manifests-flags.md](bugs/an-earlier-program-stripped-a-manifests-flags.md): An earlier program stripped a manifest's flags (M9).
+- [an-exported-record-hid-bad-boards.md](bugs/an-exported-record-hid-bad-boards.md): An exported record hid bad boards (M9).
+- [an-old-export-ended-while-feeders-were-awaited.md](bugs/an-old-export-ended-while-feeders-were-awaited.md): The last release's export ended early while a stop awaited feeders.
+- [an-only-readout-stayed-on-an-uncabled-spare.md](bugs/an-only-readout-stayed-on-an-uncabled-spare.md): A site's only readout stayed on an uncabled spare.
+- [an-overload-after-a-return-was-blamed-on-boards.md](bugs/an-overload-after-a-return-was-blamed-on-boards.md): An overload just after a readout's return was blamed on its boards.
+- [edited-histograms-were-misnamed-or-dropped.md](bugs/edited-histograms-were-misnamed-or-dropped.md): Edited histograms were misnamed or dropped (Z3).
+- [every-run-repeated-the-parts.md](bugs/every-run-repeated-the-parts.md): Every run in the list repeated the detector's parts.
+- [freeing-interrupted-the-mending-of-a-manifest.md](bugs/freeing-interrupted-the-mending-of-a-manifest.md): Freeing interrupted the mending of a manifest.
+- [histograms-counted-in-another-run.md](bugs/histograms-counted-in-another-run.md): Histograms counted events in another run (Z3).
+- [histograms-were-charged-only-for-their-entries.md](bugs/histograms-were-charged-only-for-their-entries.md): Histograms were charged only for their entries (M6).
+- [noise-hits-cleared-a-dead-board.md](bugs/noise-hits-cleared-a-dead-board.md): A few noise hits put a dead board back on the good list.
+- [old-readers-blamed-the-menu.md](bugs/old-readers-blamed-the-menu.md): An old reader blamed a sound menu.
+- [racks-that-had-left-kept-control-from-leading.md](bugs/racks-that-had-left-kept-control-from-leading.md): Racks that had left the site could keep control from electing a leader.
+- [root-refused-to-compare-even-bins.md](bugs/root-refused-to-compare-even-bins.md): ROOT refused to compare an exported histogram with one of the same bins.
+- [saved-histograms-filled-controls-memory.md](bugs/saved-histograms-filled-controls-memory.md): Saved histograms filled control's memory (M7).
+- [summaries-took-a-gigabyte.md](bugs/summaries-took-a-gigabyte.md): Large summaries took a gigabyte of a farm node's memory.
+- [tables-had-false-columns.md](bugs/tables-had-false-columns.md): Tables had columns that were false because nothing was kept for them.
+- [the-control-rooms-history-misled.md](bugs/the-control-rooms-history-misled.md): The control room's history misled.
+- [two-ordinary-spellings.md](bugs/two-ordinary-spellings.md): Two ordinary spellings were mishandled.

@@ -1,6 +1,6 @@
 # A few noise hits put a dead board back on the good list
 
-**Found by** the tester of the clients. A board died at 8 s and was flagged. It had four noise hits by 20 s, and none after. `lumi --good` listed blocks 15 to 59, while `board_stuck` still named the board.
+**Found by** the tester of the clients, as a regression: `52283076` passed the same script. A board died at 8 s and was flagged. It had four noise hits by 20 s, and none after. `lumi --good` listed blocks 15 to 59, while `board_stuck` still named the board.
 
 **Cause.** The first change of a stuck board cut the weight of its usual rate to three hits, so that a noisy board that had been repaired would soon be learnt afresh. The next noise hit then added its whole gap, and a board with a hit in every event was learnt as one with a hit in 5,000.
 
