@@ -2,7 +2,6 @@ package sitemodel
 
 import (
 	"slices"
-	"time"
 
 	"valmont.example/kestrel/internal/harness/agenda"
 	"valmont.example/kestrel/internal/proto/timing"
@@ -59,17 +58,12 @@ func (l *source) renewIfClogged() {
 func (j job) abort() {
 	r := j.on
 	r.advance()
-	var others agenda.Agenda[step]
-	for found := false; r.users.Len() > 0; {
-		if at, user := r.users.Take(); found || at != j.key() {
-			others.Add(at, user)
-		} else {
-			found = true
+	var others agenda.Agenda[user]
+	for r.users.Len() > 0 {
+		if at, other := r.users.Take(); other.number != j.number {
+			others.Add(at, other)
 		}
 	}
 	r.users = others
 	r.plan()
 }
-
-// key is the job's place in its resource's agenda.
-func (j job) key() time.Duration { return time.Duration((j.from + j.work) / j.on.unit) }

@@ -19,7 +19,8 @@ type resource struct {
 	// served is the work that a user who had always been there would have had by servedAt. Each user waits for some value of it.
 	served   float64
 	servedAt time.Duration
-	users    agenda.Agenda[step]
+	users    agenda.Agenda[user]
+	uses     int           // so far
 	unit     float64       // the work that one of the agenda's nanoseconds stands for
 	lookAt   time.Duration // when the next user may be done
 
@@ -40,14 +41,22 @@ func (w *world) newCores(count float64) *resource {
 // use does some work, and then goes on in a process, or outside all of them if that is nil.
 func (r *resource) use(work float64, p *process, then func()) job {
 	r.advance()
-	r.users.Add(time.Duration((r.served+work)/r.unit), step{p, then})
+	r.uses++
+	r.users.Add(time.Duration((r.served+work)/r.unit), user{step{p, then}, r.uses})
 	r.plan()
-	return job{r, r.served, work}
+	return job{r, r.uses, r.served, work}
+}
+
+// user is what follows the job with the given number.
+type user struct {
+	step
+	number int
 }
 
 // job is one use of a resource.
 type job struct {
 	on         *resource
+	number     int
 	from, work float64
 }
 
@@ -101,7 +110,7 @@ func (r *resource) look() {
 	r.advance()
 	for r.lookAt = never; r.users.Len() > 0 && float64(r.users.Next()-1)*r.unit <= r.served; {
 		_, done := r.users.Take()
-		r.steps.Add(r.now, done)
+		r.steps.Add(r.now, done.step)
 	}
 	r.plan()
 }
