@@ -26,7 +26,7 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 	defer d.builders.restore()
 	for b := d.builders.first(); b != nil; b = d.builders.first() {
 		from, r := d.next(now, b)
-		if from == fromAgain { // it has used up some of its time already
+		if from == fromAgain || x("A") && from == fromFresh && d.aged(now, r) { // it has used up some of its time already
 			if quickest := d.builders.quickest(now - d.timing.Patience/2); len(quickest.refused) == 0 {
 				b = quickest
 			}
@@ -50,6 +50,16 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 		}
 	}
 	return orders
+}
+
+// aged reports whether live events have waited for a good part of their time, as a successor's backlog has.
+// While the site is short all have, and no builder has time to spare.
+func (d *Dispatcher) aged(now time.Duration, r ids.Range) bool {
+	if r.Empty() || d.planner.Short() || d.planner.Queueing() {
+		return false
+	}
+	age := now - d.beam.timeOf(r.First)
+	return age > d.timing.Park/2 && age < d.timing.Live
 }
 
 // next chooses the IDs to give out. Dead time and retries come first, then the live beam by its deadlines, then
@@ -169,6 +179,7 @@ func (d *Dispatcher) give(now time.Duration, a *attempt, assign wire.Assign) Ord
 	}
 	b := a.builder
 	b.given, d.copies.given = now, now
+	d.zt(now, "give", a)
 	d.builders.reorder(b)
 	return Order{To: b, Assign: assign}
 }

@@ -23,6 +23,7 @@ type attempt struct {
 	advanced time.Duration // when it was last seen to move
 	excused  time.Duration // the part of its age that does not make it late
 	stretch  stretch
+	forecast time.Duration // when it will end, if its builder has been seen to be slow; otherwise 0
 
 	silenced  bool // its builder stopped meanwhile, so it tells nothing of that builder's pace
 	takenBack bool // its IDs no longer depend on it; its result still counts
@@ -74,6 +75,7 @@ func (d *Dispatcher) advance(now time.Duration, a *attempt, p wire.Progress) {
 func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 	d.Release(now, r.Released)
 	d.giveUp(now, r.GivenUp)
+	d.zt(now, [...]string{"e0","e1","e2","e3","e4"}[r.Ending], a)
 	if r.Attempt = a.number; a.disowned {
 		d.end(a)
 		return

@@ -45,6 +45,7 @@ type Builder struct {
 	pings       bool          // it has been idle for long enough to ping
 	quiet       bool          // it is idle, and has stopped pinging
 	crawls      bool          // it is fetching far more slowly than the others
+	bytesPerS   float64       // the speed at which it is fetching, or 0 if that is not known
 	suspensions int
 	gone        bool
 	spared      bool

@@ -18,6 +18,8 @@ const (
 	leastStretch = 75 * time.Millisecond
 	// A slice with less than leastLeft to fetch is more likely to wait for one readout than for its builder.
 	leastLeft = 0.25
+	// Sound builders differ in speed by less than clearlySlower from the usual.
+	clearlySlower = 1.3
 )
 
 // habits is how builders that have work usually behave.
@@ -48,18 +50,42 @@ func (d *Dispatcher) observe(now time.Duration, b *Builder, progress []wire.Prog
 	if d.builders.heard = now; b.open > 0 && !b.silent {
 		d.habits.noteGap(now - b.heard)
 	}
-	fetching := false
+	fetching, toFetch := false, 0.0
 	for _, p := range progress {
-		switch a := d.attemptOf(b, p.Attempt); {
-		case a == nil || p.Stage != wire.Fetching:
+		a := d.attemptOf(b, p.Attempt)
+		if a == nil || p.Stage != wire.Fetching {
+			continue
+		}
+		switch {
 		case fetching || a.seen.Stage != wire.Fetching || a.kept != nil && a.stretch.since == 0: // it waits behind an older one, or has only now begun
 			a.stretch = stretch{now, p.Bytes}
 		default:
 			d.measureSpeed(now, a, p.Bytes)
 			fetching = true
 		}
+		toFetch += max(d.planner.Bytes(&a.plan)-float64(p.Bytes), 0)
+		a.forecast = d.forecast(now, a, toFetch)
 	}
-	b.crawls = b.crawls && fetching
+	if b.crawls = b.crawls && fetching; !fetching {
+		b.bytesPerS = 0
+	}
+}
+
+// forecast is when an attempt will end if its builder, which has so many bytes to fetch first, stays as slow as it is.
+// It is 0 unless that builder is clearly slower than the others.
+func (d *Dispatcher) forecast(now time.Duration, a *attempt, toFetch float64) time.Duration {
+	perS, usualPerS := a.builder.bytesPerS, d.habits.bytesPerS
+	if perS == 0 || perS*clearlySlower > usualPerS {
+		return 0
+	}
+	afterwards := max(d.usual(a).Seconds()*usualPerS-d.planner.Bytes(&a.plan), 0) // judging and writing, in the bytes that take as long
+	return now + time.Duration(min((toFetch+afterwards)/perS, d.timing.Buffer.Seconds())*float64(time.Second))
+}
+
+// endsTooLate reports whether an attempt is forecast to leave its events no margin within half of the readouts' memory, and a
+// hedge would end sooner. So the older the events are, the less slowness it takes.
+func (d *Dispatcher) endsTooLate(now time.Duration, a *attempt) bool {
+	return x("B") && !(x("Q") && d.planner.Queueing()) && !a.plan.Spilled && a.forecast > max(a.collided+d.timing.Buffer*zN()/100, now+d.usual(a)*zM()/100)
 }
 
 // measureSpeed takes the bytes that an attempt has fetched. Its builder crawls if it has under half of the usual speed, and a
@@ -73,7 +99,7 @@ func (d *Dispatcher) measureSpeed(now time.Duration, a *attempt, bytes uint64) {
 	perS, usual := float64(bytes-a.stretch.bytes)/took.Seconds(), &d.habits.bytesPerS
 	*usual += (perS - *usual) / 16
 	a.builder.crawls = perS < *usual/2 && left > perS*max(a.given+3*d.usual(a)/2-now, d.usual(a)/2).Seconds()
-	a.stretch = stretch{now, bytes}
+	a.builder.bytesPerS, a.stretch = max(perS, 1), stretch{now, bytes}
 }
 
 // falters reports whether an attempt's builder seems to hang or limp.
@@ -85,7 +111,7 @@ func (d *Dispatcher) falters(now time.Duration, a *attempt) bool {
 	// A long stage one may be the events' doing or the builder's. If it is the events', the hedge parks them sooner.
 	limps := b.crawls && a.seen.Stage == wire.Fetching || a.seen.Stage == wire.Judging && a.from == fromFresh && now-a.given > 5*d.usual(a)/2
 	// On a site that is short, one builder may be slow because others have taken its share.
-	return limps && !d.planner.Short() && d.planner.SharedBusy() < 1
+	return (limps || d.endsTooLate(now, a)) && !d.planner.Short() && d.planner.SharedBusy() < 1
 }
 
 // fewFalter reports whether faltering is a builder's own fault. If many falter at once, or they share busy processors, they

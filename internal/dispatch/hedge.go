@@ -82,6 +82,7 @@ func (d *Dispatcher) watch(now time.Duration, orders []Order) []Order {
 
 // hedge has an attempt's slice given to another builder as well.
 func (d *Dispatcher) hedge(now time.Duration, a *attempt) {
+	d.zt(now, "hedge", a)
 	d.builders.suspend(a.builder, now+d.timing.Patience)
 	d.takeBack(a)
 }

@@ -3,6 +3,7 @@ package dispatch
 // Builders keep their attempts when a dispatcher goes, and hand them over to its successor (journal/the-handover.md).
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -35,12 +36,17 @@ func (d *Dispatcher) Disown(now time.Duration, b *Builder, k wire.Kept, orders [
 	return append(orders, d.cancel(a))
 }
 
-// AdoptDurable takes a recent result.
-func (d *Dispatcher) AdoptDurable(now time.Duration, k wire.Kept) {
+// AdoptDurable takes a builder's recent result. Until the builder has one for this dispatcher, that shows its pace.
+func (d *Dispatcher) AdoptDurable(now time.Duration, b *Builder, k wire.Kept) {
 	d.beam.date(k.Range.First, now-k.Age)
 	d.copies.newest = max(d.copies.newest, now-k.Age)
 	d.planner.Inherit(now, k, true)
 	d.Release(now, ids.Set{k.Range})
+	if usual := d.planner.Inherited(); x("C") && usual > 0 && d.planner.Typical() == 0 {
+		pace := float64(k.Took) / float64(max(usual, d.timing.Patience/4))
+		b.pace = (cmp.Or(b.pace, pace) + pace) / 2
+		d.builders.setWeight(b, max(1, int(b.pace+0.5)), now+unsureRest)
+	}
 }
 
 // RecallKept cancels the adopted attempts that are no longer wanted.

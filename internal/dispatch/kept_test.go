@@ -72,7 +72,7 @@ func TestASuccessorCutsItsBacklogAsItsPredecessorWouldAndFillsAWindowGradually(t
 	for first := uint64(5000); first < 6000; first += 100 {
 		k := keptSlice(0, first, first+100)
 		k.Age, k.Took = b.now-time.Duration(first)*ms/10, 50*ms
-		b.AdoptDurable(b.now, k)
+		b.AdoptDurable(b.now, b.all[0], k)
 	}
 	b.Release(b.now, ids.Of(ids.Range{End: 5000}))
 	for _, builder := range b.all {

@@ -2,8 +2,10 @@ package dispatch
 
 import (
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/dispatch/planner"
+	"valmont.example/kestrel/internal/proto/wire"
 )
 
 // recallOutdated cancels the attempts of an earlier step of the ladder, if they would outlast the readouts' memory. Their
@@ -23,6 +25,31 @@ func (d *Dispatcher) recallOutdated(orders []Order) []Order {
 	for _, a := range outdated {
 		orders = append(orders, d.cancel(a))
 		a.plan = planner.Slice{Events: a.plan.Events} // so that its end counts as no result
+	}
+	return orders
+}
+
+// recallFromSlowReadouts cancels the attempts that wait for all of a slow machine's fragments, if the present step spares
+// that machine and its queue would outlast the memory.
+func (d *Dispatcher) recallFromSlowReadouts(now time.Duration, orders []Order) []Order {
+	if !x("R") {
+		return orders
+	}
+	for _, slow := range d.planner.Spared() {
+		var owing []*attempt
+		var events float64
+		oldest := now
+		for _, a := range d.order {
+			if !a.ended && !a.cancelled && a.seen.Stage == wire.Fetching && slow.Owes(&a.plan) {
+				owing, events, oldest = append(owing, a), events+float64(a.slice.Len()), min(oldest, a.collided)
+			}
+		}
+		if d.planner.OwesTooMuch(slow, events, now-oldest) {
+			for _, a := range owing {
+				orders = append(orders, d.cancel(a))
+				a.plan = planner.Slice{Events: a.plan.Events}
+			}
+		}
 	}
 	return orders
 }

@@ -38,7 +38,7 @@ func (n *Node) TakeOver(now time.Time, b *dispatch.Builder, h wire.Handover) {
 	at := s.beamTime(now)
 	for _, k := range h.Durable {
 		if !s.canBetter(&k) {
-			s.dispatcher.AdoptDurable(at, k)
+			s.dispatcher.AdoptDurable(at, b, k)
 		}
 	}
 	for _, k := range h.Open {

@@ -4,7 +4,14 @@ package planner
 // slower, or by a wrong estimate, and can take longer than the memory lasts. So they are taken back, and built on the floor
 // (journal/taking-grants-back.md).
 
-import "valmont.example/kestrel/internal/proto/timing"
+import (
+	"slices"
+	"time"
+
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/timing"
+)
 
 // recallAbove is the share of the fullest memory that the backlog must take before anything is taken back.
 const recallAbove = 0.55
@@ -43,4 +50,41 @@ func (pl *Planner) Outlast(events float64) bool {
 	afresh := 4 * pl.flow.calm
 	perS := min(pl.capacity.eventsPerS(), pl.floor.finishing(pl.timing)) // the first stays as it was while no result comes
 	return pl.capacity.measured && events > perS*max(left, afresh.Seconds())
+}
+
+// SlowMachine is a readout machine that keeps many builders waiting, and that the present step spares.
+type SlowMachine struct {
+	boards     parcel.Set // those that are spared
+	eventsPerS float64
+}
+
+// Spared lists such machines.
+func (pl *Planner) Spared() (slow []SlowMachine) {
+	c := &pl.capacity
+	if slices.ContainsFunc(c.machines.all, func(m machine) bool { return m.last == 0 && (x("G") && m.start > 0.5 || x("H")) && m.lagging > pl.timing.Patience }) {
+		return nil
+	}
+	if x("I") && slices.ContainsFunc(c.limits, func(l limit) bool { return l.kind != model.ReadoutResource || c.machines.all[l.machine].last == 0 }) {
+		return nil
+	}
+	for _, l := range c.limits {
+		if m := &c.machines.all[l.machine]; l.kind == model.ReadoutResource && m.last > 0 && (m.holdsUp || m.standsOut) && pl.step().rounds() > 1 {
+			slow = append(slow, SlowMachine{m.boards.Intersect(pl.ladder.last), l.perS})
+		}
+	}
+	return slow
+}
+
+// Owes reports whether a slice in flight asks the machine for most of its events.
+func (m SlowMachine) Owes(s *Slice) bool {
+	if s.Early {
+		return s.each.fetched > 0.5
+	}
+	return s.Builds() && !s.Spilled && s.FetchedLast.Intersect(m.boards).Empty() && s.probed.Intersect(m.boards).Empty()
+}
+
+// OwesTooMuch reports whether the machine would take so long over so many events that the oldest, of the given age, is lost.
+func (pl *Planner) OwesTooMuch(m SlowMachine, events float64, age time.Duration) bool {
+	takes := ratio(events, m.eventsPerS)
+	return takes > float64(za)/10*pl.flow.calm.Seconds() && (age.Seconds()+takes)*pl.rate > float64(zb)/100*pl.floor.read.room
 }

@@ -11,3 +11,11 @@ func TestStarvedBuildersAfterAHandover(t *testing.T) {
 		target: []limit{residence(850 * ms)}, bug: "a slice whose events are already old is hedged no sooner than a fresh one",
 	}})
 }
+
+// A successor's backlog is old already, so it must not go to the builders that its predecessor had found slow.
+func TestBuildersThatWereSlowBeforeAHandover(t *testing.T) {
+	starved, hung := Fault{3 * s, Slow(Builders(12), 3, ForGood)}, Fault{5 * s, Pause(Dispatcher, ForGood)}
+	f := onCrowdedHosts(200_000, 6*s, starved, hung)
+	f.Ramp = 3 * s
+	judge(t, []trial{{name: "hung", Fill: f, seeds: 6, want: []limit{nothingShed, residence(s)}}})
+}
