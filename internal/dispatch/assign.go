@@ -26,7 +26,7 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 	defer d.builders.restore()
 	for b := d.builders.first(); b != nil; b = d.builders.first() {
 		from, r := d.next(now, b)
-		if from == fromAgain || x("A") && from == fromFresh && d.aged(now, r) { // it has used up some of its time already
+		if from == fromAgain || from == fromFresh && d.aged(now, r) { // it has used up some of its time already
 			if quickest := d.builders.quickest(now - d.timing.Patience/2); len(quickest.refused) == 0 {
 				b = quickest
 			}
@@ -53,7 +53,7 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 }
 
 // aged reports whether live events have waited for a good part of their time, as a successor's backlog has.
-// While the site is short all have, and no builder has time to spare.
+// While the site is short all have, and the builders' paces mostly show what they wait for.
 func (d *Dispatcher) aged(now time.Duration, r ids.Range) bool {
 	if r.Empty() || d.planner.Short() || d.planner.Queueing() {
 		return false

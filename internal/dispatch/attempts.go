@@ -22,6 +22,7 @@ type attempt struct {
 	seen     wire.Progress // under the builder's number for it
 	advanced time.Duration // when it was last seen to move
 	excused  time.Duration // the part of its age that does not make it late
+	fetching time.Duration // when it was first seen to have stopped fetching, if it has
 	stretch  stretch
 	forecast time.Duration // when it will end, if its builder has been seen to be slow; otherwise 0
 
@@ -66,6 +67,9 @@ func (d *Dispatcher) advance(now time.Duration, a *attempt, p wire.Progress) {
 	// Stage one is not begun once more for its age if parking will end it in time, or if this is the hedge.
 	if p.Stage == wire.Judging && p.Judged > a.seen.Judged && (a.excused < a.plan.ParkAfter || a.from == fromAgain) {
 		a.excused += min(now-a.advanced, d.timing.Patience)
+	}
+	if a.seen.Stage == wire.Fetching {
+		a.fetching = now
 	}
 	if a.seen, a.advanced = p, now; p.Stage == wire.Writing && !a.takenBack {
 		d.planner.NoteWriting(&a.plan)

@@ -42,7 +42,7 @@ func (d *Dispatcher) AdoptDurable(now time.Duration, b *Builder, k wire.Kept) {
 	d.copies.newest = max(d.copies.newest, now-k.Age)
 	d.planner.Inherit(now, k, true)
 	d.Release(now, ids.Set{k.Range})
-	if usual := d.planner.Inherited(); x("C") && usual > 0 && d.planner.Typical() == 0 {
+	if usual := d.planner.Inherited(); usual > 0 && d.planner.Typical() == 0 {
 		pace := float64(k.Took) / float64(max(usual, d.timing.Patience/4))
 		b.pace = (cmp.Or(b.pace, pace) + pace) / 2
 		d.builders.setWeight(b, max(1, int(b.pace+0.5)), now+unsureRest)

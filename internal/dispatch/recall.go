@@ -22,34 +22,30 @@ func (d *Dispatcher) recallOutdated(orders []Order) []Order {
 	if !d.planner.Outlast(float64(events)) {
 		return orders
 	}
-	for _, a := range outdated {
-		orders = append(orders, d.cancel(a))
-		a.plan = planner.Slice{Events: a.plan.Events} // so that its end counts as no result
+	return d.recall(outdated, orders)
+}
+
+// recallFromSparedMachines does the same to the attempts that wait for all the fragments of a slow machine which the present step spares.
+func (d *Dispatcher) recallFromSparedMachines(now time.Duration, orders []Order) []Order {
+	for _, slow := range d.planner.SparedMachines() {
+		var waiting []*attempt
+		events, oldest := 0.0, now
+		for _, a := range d.order {
+			if !a.ended && !a.cancelled && a.seen.Stage == wire.Fetching && slow.Owes(&a.plan) {
+				waiting, events, oldest = append(waiting, a), events+float64(a.slice.Len()), min(oldest, a.collided)
+			}
+		}
+		if d.planner.OwesTooMuch(slow, events, now-oldest) {
+			orders = d.recall(waiting, orders)
+		}
 	}
 	return orders
 }
 
-// recallFromSlowReadouts cancels the attempts that wait for all of a slow machine's fragments, if the present step spares
-// that machine and its queue would outlast the memory.
-func (d *Dispatcher) recallFromSlowReadouts(now time.Duration, orders []Order) []Order {
-	if !x("R") {
-		return orders
-	}
-	for _, slow := range d.planner.Spared() {
-		var owing []*attempt
-		var events float64
-		oldest := now
-		for _, a := range d.order {
-			if !a.ended && !a.cancelled && a.seen.Stage == wire.Fetching && slow.Owes(&a.plan) {
-				owing, events, oldest = append(owing, a), events+float64(a.slice.Len()), min(oldest, a.collided)
-			}
-		}
-		if d.planner.OwesTooMuch(slow, events, now-oldest) {
-			for _, a := range owing {
-				orders = append(orders, d.cancel(a))
-				a.plan = planner.Slice{Events: a.plan.Events}
-			}
-		}
+func (d *Dispatcher) recall(attempts []*attempt, orders []Order) []Order {
+	for _, a := range attempts {
+		orders = append(orders, d.cancel(a))
+		a.plan = planner.Slice{Events: a.plan.Events} // so that its end counts as no result
 	}
 	return orders
 }

@@ -150,7 +150,7 @@ func (pl *Planner) onFloor() int {
 
 // onOrAboveFloor raises a step to the floor. Parking every event is left alone, since it costs the same at any level.
 func (pl *Planner) onOrAboveFloor(at int) int {
-	if at == parksAllStep || x("F") && at == 0 && pl.waitsForStart() {
+	if at == parksAllStep {
 		return at
 	}
 	return max(at, pl.onFloor())

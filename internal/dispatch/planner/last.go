@@ -39,16 +39,6 @@ func (pl *Planner) addSlowReadouts(b backlog) (added bool) {
 		least = pausedBacklog
 	}
 	behind := pl.behind(b, least) && !pl.spills.absorbs
-	for i := range c.machines.all {
-		m := &c.machines.all[i]
-		if x("L") && m.holdsUp && m.last == 0 && !l.last.Empty() && b.reach > pausedBacklog*b.room {
-			spared := m.boards.Minus(l.declared.Start)
-			if more := l.last.Union(spared); 2*spared.Len() > m.boards.Len() && float64(more.Len()) <= mostLast*float64(c.machines.boards) {
-				pl.setLast(more)
-				added = true
-			}
-		}
-	}
 	for _, limit := range c.limits {
 		m := &c.machines.all[limit.machine]
 		if limit.kind != model.ReadoutResource || m.last > 0 || limit.perS >= pl.rate {

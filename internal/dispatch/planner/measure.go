@@ -28,6 +28,9 @@ type flow struct {
 // Typical is how long the mean attempt takes, or 0 until one has ended.
 func (pl *Planner) Typical() time.Duration { return pl.flow.typical }
 
+// Calm is what Typical is while the site keeps up.
+func (pl *Planner) Calm() time.Duration { return pl.flow.calm }
+
 // followCalm moves flow.calm towards the typical attempt. It rises only while the site is at ease, and then slowly, since
 // attempts grow longer before a queue is noticed.
 func (pl *Planner) followCalm(elapsed time.Duration, atEase bool) {

@@ -20,6 +20,7 @@ const recallAbove = 0.55
 func (pl *Planner) MayRecall() bool {
 	s, g := pl.step(), pl.floor.read
 	// With hundreds of readouts the messages cost as much as the bytes, so a readout that is short would gain nothing.
+	// SparedMachines has the exception.
 	if pl.sizer.sliceBytes > timing.ModestSliceBytes && !pl.capacity.readoutsKeepUp() {
 		return false
 	}
@@ -46,45 +47,57 @@ func (pl *Planner) Outlast(events float64) bool {
 	if pl.urgent() {
 		left = min(ratio(giveUpAbove*g.room-g.reach, pl.rate), left)
 	}
-	// A new attempt has two steps, and shares the site with all the others.
-	afresh := 4 * pl.flow.calm
 	perS := min(pl.capacity.eventsPerS(), pl.floor.finishing(pl.timing)) // the first stays as it was while no result comes
-	return pl.capacity.measured && events > perS*max(left, afresh.Seconds())
+	return pl.capacity.measured && events > perS*max(left, pl.afresh().Seconds())
 }
 
-// SlowMachine is a readout machine that keeps many builders waiting, and that the present step spares.
-type SlowMachine struct {
+// SparedMachine is a slow readout machine that keeps builders waiting, and of which the present step asks little.
+type SparedMachine struct {
 	boards     parcel.Set // those that are spared
 	eventsPerS float64
+	afresh time.Duration // how long new attempts would take
 }
 
-// Spared lists such machines.
-func (pl *Planner) Spared() (slow []SlowMachine) {
+// SparedMachines lists such machines, once the memory is about to run out. A new attempt fetches from all the others again,
+// so there are none while anything else is slow.
+func (pl *Planner) SparedMachines() (spared []SparedMachine) {
 	c := &pl.capacity
-	if slices.ContainsFunc(c.machines.all, func(m machine) bool { return m.last == 0 && (x("G") && m.start > 0.5 || x("H")) && m.lagging > pl.timing.Patience }) {
-		return nil
-	}
-	if x("I") && slices.ContainsFunc(c.limits, func(l limit) bool { return l.kind != model.ReadoutResource || c.machines.all[l.machine].last == 0 }) {
+	if pl.ladder.last.Empty() || !pl.floor.pressed || !pl.sparesLast() ||
+		slices.ContainsFunc(c.machines.all, func(m machine) bool { return m.last == 0 && m.lagging > pl.timing.Patience }) {
 		return nil
 	}
 	for _, l := range c.limits {
-		if m := &c.machines.all[l.machine]; l.kind == model.ReadoutResource && m.last > 0 && (m.holdsUp || m.standsOut) && pl.step().rounds() > 1 {
-			slow = append(slow, SlowMachine{m.boards.Intersect(pl.ladder.last), l.perS})
+		switch m := &c.machines.all[l.machine]; {
+		case l.kind != model.ReadoutResource || m.last == 0:
+			return nil
+		case m.holdsUp || m.standsOut:
+			afresh := pl.afresh()
+			if m.queues() { // it lacks processor time, which their messages take too
+				afresh *= 2
+			}
+			spared = append(spared, SparedMachine{m.boards.Intersect(pl.ladder.last), l.perS, afresh})
 		}
 	}
-	return slow
+	return spared
 }
 
-// Owes reports whether a slice in flight asks the machine for most of its events.
-func (m SlowMachine) Owes(s *Slice) bool {
-	if s.Early {
-		return s.each.fetched > 0.5
-	}
-	return s.Builds() && !s.Spilled && s.FetchedLast.Intersect(m.boards).Empty() && s.probed.Intersect(m.boards).Empty()
+// Owes reports whether a live slice in flight asks the machine for most of its events. A probe does so on purpose.
+func (m SparedMachine) Owes(s *Slice) bool {
+	return s.Builds() && !s.Early && !s.Spilled && s.FetchedLast.Union(s.probed).Intersect(m.boards).Empty()
 }
 
-// OwesTooMuch reports whether the machine would take so long over so many events that the oldest, of the given age, is lost.
-func (pl *Planner) OwesTooMuch(m SlowMachine, events float64, age time.Duration) bool {
+// OwesTooMuch reports whether the machine would take far longer over so many events than new attempts would, and the oldest of
+// them, which has the given age, would not last until then.
+func (pl *Planner) OwesTooMuch(m SparedMachine, events float64, age time.Duration) bool {
 	takes := ratio(events, m.eventsPerS)
-	return takes > float64(za)/10*pl.flow.calm.Seconds() && (age.Seconds()+takes)*pl.rate > float64(zb)/100*pl.floor.read.room
+	return takes > m.afresh.Seconds() && (age.Seconds()+takes)*pl.rate > pl.floor.read.room
+}
+
+// afresh is how long slices that are taken back may take. A new attempt has two steps, and shares the site with all the others.
+func (pl *Planner) afresh() time.Duration { return 4 * pl.flow.calm }
+
+// sparesLast reports whether the present step asks little of the machines that are fetched last.
+func (pl *Planner) sparesLast() bool {
+	s := pl.step()
+	return s.last || s.work(pl.ladder.levels).fetched < 0.5
 }

@@ -35,9 +35,6 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 	if pl.flying < leastInFlight {
 		return true
 	}
-	if x("W") && pl.step().early && pl.inFlight.events > 1.5*pl.rate*f.calm.Seconds() && pl.waitsForStart() {
-		return false
-	}
 	// A successor cannot tell whether the site has just slowed, so its window starts small, and grows as results come.
 	if pl.tookOver && !c.measured && pl.rate > 0 && pl.inFlight.events >= pl.rate*max(longest/2, catchUpWindow*pl.Inherited()).Seconds()+c.fresh.done.events/2 {
 		return false
