@@ -26,7 +26,7 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 	defer d.builders.restore()
 	for b := d.builders.first(); b != nil; b = d.builders.first() {
 		from, r := d.next(now, b)
-		if from == fromAgain || from == fromFresh && d.aged(now, r) { // it has used up some of its time already
+		if from == fromAgain && !(x("2") && d.planner.Queueing()) || from == fromFresh && d.aged(now, r) { // it has used up some of its time already
 			if quickest := d.builders.quickest(now - d.timing.Patience/2); len(quickest.refused) == 0 {
 				b = quickest
 			}
@@ -179,7 +179,6 @@ func (d *Dispatcher) give(now time.Duration, a *attempt, assign wire.Assign) Ord
 	}
 	b := a.builder
 	b.given, d.copies.given = now, now
-	d.zt(now, "give", a)
 	d.builders.reorder(b)
 	return Order{To: b, Assign: assign}
 }

@@ -22,7 +22,6 @@ type attempt struct {
 	seen     wire.Progress // under the builder's number for it
 	advanced time.Duration // when it was last seen to move
 	excused  time.Duration // the part of its age that does not make it late
-	fetching time.Duration // when it was first seen to have stopped fetching, if it has
 	stretch  stretch
 	forecast time.Duration // when it will end, if its builder has been seen to be slow; otherwise 0
 
@@ -68,9 +67,6 @@ func (d *Dispatcher) advance(now time.Duration, a *attempt, p wire.Progress) {
 	if p.Stage == wire.Judging && p.Judged > a.seen.Judged && (a.excused < a.plan.ParkAfter || a.from == fromAgain) {
 		a.excused += min(now-a.advanced, d.timing.Patience)
 	}
-	if a.seen.Stage == wire.Fetching {
-		a.fetching = now
-	}
 	if a.seen, a.advanced = p, now; p.Stage == wire.Writing && !a.takenBack {
 		d.planner.NoteWriting(&a.plan)
 	}
@@ -79,7 +75,6 @@ func (d *Dispatcher) advance(now time.Duration, a *attempt, p wire.Progress) {
 func (d *Dispatcher) finish(now time.Duration, a *attempt, r wire.Result) {
 	d.Release(now, r.Released)
 	d.giveUp(now, r.GivenUp)
-	d.zt(now, [...]string{"e0","e1","e2","e3","e4"}[r.Ending], a)
 	if r.Attempt = a.number; a.disowned {
 		d.end(a)
 		return

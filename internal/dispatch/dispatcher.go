@@ -185,8 +185,5 @@ func (d *Dispatcher) Tick(now time.Duration, orders []Order) []Order {
 		return block, span
 	})
 	d.planner.Tick(now, elapsed, d.builders.survey(), len(d.attempts))
-	if zP && now/(200*time.Millisecond) != (now-elapsed)/(200*time.Millisecond) {
-		zp(d, now)
-	}
 	return d.recallOutdated(d.recallFromSparedMachines(now, orders))
 }

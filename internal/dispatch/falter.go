@@ -64,10 +64,8 @@ func (d *Dispatcher) observe(now time.Duration, b *Builder, progress []wire.Prog
 			d.measureSpeed(now, a, p.Bytes)
 			fetching = true
 		}
-		all := d.planner.Bytes(&a.plan)
-		if toFetch += max(all-float64(p.Bytes), 0); toFetch >= leastLeft*all || !x("1") {
-			a.forecast = d.forecast(now, a, toFetch)
-		}
+		toFetch += max(d.planner.Bytes(&a.plan)-float64(p.Bytes), 0)
+		a.forecast = d.forecast(now, a, toFetch)
 	}
 	if b.crawls = b.crawls && fetching; !fetching {
 		b.bytesPerS = 0
@@ -81,20 +79,15 @@ func (d *Dispatcher) forecast(now time.Duration, a *attempt, toFetch float64) ti
 	if perS == 0 || perS*clearlySlower > usualPerS {
 		return 0
 	}
-	u := d.usual(a)
-	if x("2") { u = min(u, max(d.planner.Calm(), d.planner.Inherited())) }
-	afterwards := max(u.Seconds()*usualPerS-d.planner.Bytes(&a.plan), 0) // judging and writing, in the bytes that take as long
+	// This is judging and writing, in the bytes that take as long. A wait for a readout, which lengthens the usual time, is no part of it.
+	afterwards := max(min(d.usual(a), d.planner.Calm()).Seconds()*usualPerS-d.planner.Bytes(&a.plan), 0)
 	return now + time.Duration(min((toFetch+afterwards)/perS, d.timing.Buffer.Seconds())*float64(time.Second))
 }
 
 // endsTooLate reports whether an attempt is forecast to leave its events no margin within half of the readouts' memory, and a
 // hedge would end sooner. So the older the events are, the less slowness it takes.
 func (d *Dispatcher) endsTooLate(now time.Duration, a *attempt) bool {
-	ends := a.forecast
-	if x("E") && a.seen.Stage != wire.Fetching && a.plan.Builds() { // the longer judging and writing have taken, the longer they are likely to go on
-		ends = max(ends, now+(now-a.fetching)*3/2)
-	}
-	return !a.plan.Spilled && ends > max(a.collided+d.timing.Buffer*3/8, now+d.usual(a)*4/5)
+	return !a.plan.Spilled && a.forecast > max(a.collided+d.timing.Buffer*3/8, now+d.usual(a)*4/5)
 }
 
 // measureSpeed takes the bytes that an attempt has fetched. Its builder crawls if it has under half of the usual speed, and a

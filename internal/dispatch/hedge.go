@@ -82,7 +82,6 @@ func (d *Dispatcher) watch(now time.Duration, orders []Order) []Order {
 
 // hedge has an attempt's slice given to another builder as well.
 func (d *Dispatcher) hedge(now time.Duration, a *attempt) {
-	d.zt(now, "hedge", a)
 	d.builders.suspend(a.builder, now+d.timing.Patience)
 	d.takeBack(a)
 }
@@ -136,7 +135,7 @@ func (d *Dispatcher) payForHedge(now time.Duration, a *attempt) bool {
 	c, elsewhere := &d.copies, len(d.builders.ranking) > 1
 	patient, took := a.plan.Spilled && !d.stopped(now, a), now-a.given-a.excused
 	overtaken := c.newest > a.given+d.usual(a)/2 && (!patient || took > 2*c.afresh(a))
-	if elsewhere && overtaken && (c.budget >= 1 && !d.planner.Queueing() || d.due(now, a)) {
+	if elsewhere && overtaken && (c.budget >= 1 && !d.planner.Queueing() || d.due(now, a) && (!x("3") || !d.planner.Short() || took > 2*d.copies.afresh(a))) {
 		c.budget = max(c.budget-1, 0)
 		return true
 	}

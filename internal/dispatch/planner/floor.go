@@ -100,7 +100,7 @@ func (f *floor) fillsUp(t timing.Timing, elapsed time.Duration, g gauges, moving
 		taken += 2 * max(g.unfinished-f.earlier, 0) / g.room
 	}
 	mark := floorRisesAbove
-	if f.rises > 0 {
+	if f.rises > 0 || x("N") {
 		mark = min(max(giveUpAbove-g.rate*t.Park.Seconds()/g.room, lowestMark), mark)
 	}
 	return taken > max(mark, f.least+regrowth)

@@ -29,7 +29,7 @@ type flow struct {
 func (pl *Planner) Typical() time.Duration { return pl.flow.typical }
 
 // Calm is what Typical is while the site keeps up.
-func (pl *Planner) Calm() time.Duration { return pl.flow.calm }
+func (pl *Planner) Calm() time.Duration { return max(pl.flow.calm, pl.Inherited()) }
 
 // followCalm moves flow.calm towards the typical attempt. It rises only while the site is at ease, and then slowly, since
 // attempts grow longer before a queue is noticed.

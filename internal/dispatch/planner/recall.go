@@ -37,7 +37,7 @@ func (pl *Planner) urgent() bool {
 
 // Outdated reports whether a slice in flight was planned below the top level, and has work left to do.
 func (pl *Planner) Outdated(s *Slice) bool {
-	return s.Builds() && !s.writing && (!s.Early || s.Level < len(pl.ladder.levels)-1)
+	return s.Builds() && !s.writing && (!s.Early || s.Level < len(pl.ladder.levels)-1 && (!x("1") || s.each.examined > 0.25))
 }
 
 // Outlast reports whether so many events would take longer than the memory has left, at the speed at which results are coming.
@@ -55,7 +55,7 @@ func (pl *Planner) Outlast(events float64) bool {
 type SparedMachine struct {
 	boards     parcel.Set // those that are spared
 	eventsPerS float64
-	afresh time.Duration // how long new attempts would take
+	afresh     time.Duration // how long new attempts would take
 }
 
 // SparedMachines lists such machines, once the memory is about to run out. A new attempt fetches from all the others again,
@@ -72,7 +72,9 @@ func (pl *Planner) SparedMachines() (spared []SparedMachine) {
 			return nil
 		case m.holdsUp || m.standsOut:
 			afresh := pl.afresh()
-			if m.queues() { // it lacks processor time, which their messages take too
+			if x("L") && pl.Losing(pl.ticked) {
+				afresh = 0
+			} else if m.queues() { // it lacks processor time, which their messages take too
 				afresh *= 2
 			}
 			spared = append(spared, SparedMachine{m.boards.Intersect(pl.ladder.last), l.perS, afresh})

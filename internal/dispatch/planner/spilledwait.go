@@ -21,6 +21,8 @@ type spilledWait struct {
 	lowest   float64
 	lowestAt time.Duration
 	askedAt  time.Duration // when a slice last found no room
+	// landing means that slices of spilled events from before the wait are still in flight. The fall counts from the peak that they bring.
+	landing bool
 }
 
 // SpilledMustWait reports whether the next slice of spilled events must wait for room in the buffer. It is to be asked
@@ -41,7 +43,12 @@ func (pl *Planner) SpilledMustWait(now time.Duration, sliceBytes int) bool {
 		*w = spilledWait{}
 		return false
 	}
-	if w.lowest == 0 || now-w.askedAt > waitInVain || fill < w.lowest-leastCalmGap {
+	switch {
+	case w.lowest == 0 || now-w.askedAt > waitInVain:
+		w.lowest, w.lowestAt, w.landing = fill, now, pl.backlogs > 0
+	case w.landing:
+		w.lowest, w.landing = max(w.lowest, fill), pl.backlogs > 0 && now-w.lowestAt < waitInVain
+	case fill < w.lowest-leastCalmGap:
 		w.lowest, w.lowestAt = fill, now
 	}
 	w.askedAt = now

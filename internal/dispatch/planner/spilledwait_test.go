@@ -23,3 +23,22 @@ func TestOneSliceWithNoProtectedEventDoesNotEndTheWaitOfSpilledEvents(t *testing
 		}
 	}
 }
+
+// The slices that were in flight as the wait began take the buffer from 48% to 56%, and stage two then frees 0.4% a second.
+func TestSpilledEventsWaitWhileTheBufferFallsFromItsPeak(t *testing.T) {
+	for freed, waits := range map[float64]bool{0.004: true, 0: false} {
+		pl := busyLargeSite()
+		pl.config.BufferBytes, pl.spills.fill, pl.buffer = 1e10, 0.1, buffer{bytes: 1e10}
+		pl.capacity.prices, pl.rate, pl.inFlight, pl.backlogs = prices{eventBytes: 100_000}, 0, wholeEvent.times(8000), 2
+		pl.NoteBuffer(time.Second, 0.48, 0)
+		got := pl.SpilledMustWait(time.Second, 1<<20)
+		pl.inFlight, pl.backlogs = work{}, 0
+		for now := 2 * time.Second; now < 14*time.Second && got; now += time.Second {
+			pl.NoteBuffer(now, 0.56-freed*(now.Seconds()-2), 0)
+			got = pl.SpilledMustWait(now, 1<<20)
+		}
+		if got != waits {
+			t.Errorf("while %v of the buffer is freed each second, they go on waiting: %v", freed, got)
+		}
+	}
+}

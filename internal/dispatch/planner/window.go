@@ -83,7 +83,7 @@ func (pl *Planner) HasRoom(now time.Duration, queues bool) bool {
 // belowWindow reports whether less is in flight than so many times what a calm site has, while no readout is seen to send steadily
 // from a long queue. What was last delivered must then hold nothing back, since it would only confirm itself.
 func (pl *Planner) belowWindow(times float64) bool {
-	calm := max(pl.flow.calm, pl.Inherited())
+	calm := pl.Calm()
 	queues := func(m machine) bool { return m.standsOut && m.lagging > calm*3/4 }
 	return pl.inFlight.events < times*pl.rate*calm.Seconds() && !pl.SharesBusyProcessors() && !slices.ContainsFunc(pl.capacity.machines.all, queues)
 }
