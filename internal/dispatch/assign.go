@@ -26,7 +26,7 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 	defer d.builders.restore()
 	for b := d.builders.first(); b != nil; b = d.builders.first() {
 		from, r := d.next(now, b)
-		if from == fromAgain && !(x("2") && d.planner.Queueing()) || from == fromFresh && d.aged(now, r) { // it has used up some of its time already
+		if d.needsTheQuickest(now, from, r) {
 			if quickest := d.builders.quickest(now - d.timing.Patience/2); len(quickest.refused) == 0 {
 				b = quickest
 			}
@@ -52,14 +52,15 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 	return orders
 }
 
-// aged reports whether live events have waited for a good part of their time, as a successor's backlog has.
-// While the site is short all have, and the builders' paces mostly show what they wait for.
-func (d *Dispatcher) aged(now time.Duration, r ids.Range) bool {
-	if r.Empty() || d.planner.Short() || d.planner.Queueing() {
-		return false
+// needsTheQuickest reports whether some events have used up part of their time already, as a retry or a successor's backlog has.
+// While the site is short, a builder's pace mostly shows what it has waited for, and the one that seems quickest would get them all.
+// That does no harm where all share the same processors.
+func (d *Dispatcher) needsTheQuickest(now time.Duration, from queue, r ids.Range) bool {
+	if from != fromFresh || r.Empty() {
+		return from == fromAgain && (!d.planner.Short() || d.planner.SharesBusyProcessors())
 	}
 	age := now - d.beam.timeOf(r.First)
-	return age > d.timing.Park/2 && age < d.timing.Live
+	return age > d.timing.Park/2 && age < d.timing.Live && !d.planner.Short() && !d.planner.Queueing()
 }
 
 // next chooses the IDs to give out. Dead time and retries come first, then the live beam by its deadlines, then

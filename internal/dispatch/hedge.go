@@ -120,8 +120,12 @@ func (d *Dispatcher) late(now time.Duration, a *attempt) bool {
 	return took > 2*usual && !closing
 }
 
-// due reports whether a slice's events would miss their deadline if a hedge waited any longer.
+// due reports whether a slice's events would miss their deadline if a hedge waited any longer. On a site that is short, all
+// slices are old and slow, so a new attempt must also be likely to be much quicker, unless it is the last resort of the top level.
 func (d *Dispatcher) due(now time.Duration, a *attempt) bool {
+	if d.planner.Short() && !d.planner.AfreshAtTheTop() && now-a.given-a.excused <= 2*d.copies.afresh(a) {
+		return false
+	}
 	return !a.plan.Spilled && !d.planner.Losing(now) && now-a.collided+2*d.planner.Typical() > d.timing.Buffer*3/4
 }
 
@@ -135,7 +139,7 @@ func (d *Dispatcher) payForHedge(now time.Duration, a *attempt) bool {
 	c, elsewhere := &d.copies, len(d.builders.ranking) > 1
 	patient, took := a.plan.Spilled && !d.stopped(now, a), now-a.given-a.excused
 	overtaken := c.newest > a.given+d.usual(a)/2 && (!patient || took > 2*c.afresh(a))
-	if elsewhere && overtaken && (c.budget >= 1 && !d.planner.Queueing() || d.due(now, a) && (!x("3") || !d.planner.Short() || took > 2*d.copies.afresh(a))) {
+	if elsewhere && overtaken && (c.budget >= 1 && !d.planner.Queueing() || d.due(now, a)) {
 		c.budget = max(c.budget-1, 0)
 		return true
 	}

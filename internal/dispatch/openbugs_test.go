@@ -4,47 +4,23 @@ import (
 	"testing"
 
 	"valmont.example/kestrel/internal/harness/openbug"
-	"valmont.example/kestrel/internal/proto/model"
 )
 
-// Slow writes put more whole slices in flight, and with so many readouts those are not taken back.
+// Slow writes put more whole slices in flight. With so many readouts and a starved processor, those are taken back only once beam is lost.
 func TestOpenBugAStarvedReadoutOfALargeSiteCausesDeadTimeAtFirst(t *testing.T) {
 	r := newRig(large(1).with(noSpill))
 	r.writeDelay = 150 * ms
 	r.run(3 * s)
 	r.ports[0].speed = 0.15
-	openbug.Expect(t, lostOnlyAtFirst(t, r), "a starved readout of a large site loses beam that a prescale level would have carried")
+	lost := lostOnlyAtFirst(t, r)
+	if r.lost() > 1.25 {
+		t.Errorf("its slices were not taken back even then: %v", r)
+	}
+	openbug.Expect(t, lost, "a starved readout of a large site loses beam that a prescale level would have carried")
 }
 
-// The ring lasts for less time than the floor needs to act.
-func TestOpenBugABoardThatTurnsNoisyCausesDeadTimeAtFirst(t *testing.T) {
-	r := newRig(small(4, len(charmPrescales), 2, 0))
-	r.run(2 * s)
-	r.ports[0].speed, r.ports[0].ring = 0.37, 300*ms
-	r.run(3 * s)
-	openbug.Expect(t, r.lost() > 0, "a board that turns noisy loses beam before the floor has risen")
-}
-
-// The farm's ports carry a quarter of the beam, and lose packets of any link alike. Nothing limits the readouts. The rig shows
-// a milder form than real processes do, since the farm's load stays the highest.
-func TestOpenBugNarrowFarmPortsAreBlamedOnSoundReadouts(t *testing.T) {
-	blamed := func(seed uint64, speed float64) bool {
-		r := newRig(small(4, len(charmPrescales), 2, 0).with(func(sh *shape) { sh.seed, sh.readouts, sh.machines = seed, 6, 6 }))
-		r.run(3 * s)
-		for _, n := range r.nodes {
-			n.port.speed = speed / float64(len(r.nodes))
-		}
-		for r.now < 30*s {
-			if r.run(100 * ms); r.loadOf(model.ReadoutResource).Need() > 1 {
-				return true
-			}
-		}
-		return false
-	}
-	if blamed(0, 100) {
-		t.Fatal("a readout is found short, though no port is narrow")
-	}
-	openbug.Expect(t, blamed(0, 0.25) || blamed(1, 0.25) || blamed(2, 0.25), "with narrow ports at the farm, the beam is said to need more than a sound readout's speed")
+func TestOpenBugFarmPortsThatNarrowCauseDeadTime(t *testing.T) {
+	openbug.Expect(t, lostToNarrowPorts(narrowFarmPorts) > 0, "farm ports that suddenly narrow lose beam that a prescale level would have carried")
 }
 
 // Each outage takes two thirds of the spill. Prescales would empty it in between, but its events wait for stage two.

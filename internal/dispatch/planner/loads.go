@@ -48,20 +48,33 @@ func (pl *Planner) farmLoad() float64 {
 	return c.load(theFarm, c.farmBusy(), wholeEvent.times(pl.rate))
 }
 
+// readoutLoad is the share of the slowest readout machine that the beam needs with nothing shed. It names that machine's
+// readouts only on their own evidence. Without any, waits that a short farm explains are no sign that a readout is short.
+func (pl *Planner) readoutLoad() (names []string, load float64) {
+	c, beam := &pl.capacity, wholeEvent.times(pl.rate)
+	slowest := c.slowestReadout().machine
+	load = c.load(c.slowestReadout(), c.readoutBusy(), beam)
+	for _, l := range c.limits { // a machine that the prescales have relieved is still the cause of them
+		if needed := c.seconds(l, beam); l.kind == model.ReadoutResource && needed > load {
+			slowest, load = l.machine, needed
+		}
+	}
+	switch m := &pl.memory; {
+	case m.busy > load && c.machines.all[c.machines.of[m.busiest]].dedicated:
+		return c.machines.namesOf(m.busiest), m.busy
+	case c.machines.singledOut(slowest), c.machines.all[slowest].queues():
+		return c.machines.all[slowest].names, load
+	case pl.farmLoad() >= 1:
+		return nil, min(load, 0.99)
+	}
+	return nil, load
+}
+
 // Loads gives the share of each resource that the beam needs with nothing shed, the scarcest first.
 // mostlyWriting means that most attempts are waiting for their writes.
 func (pl *Planner) Loads(mostlyWriting bool) []model.Load {
 	c, beam := &pl.capacity, wholeEvent.times(pl.rate)
-	readout := c.slowestReadout()
-	readoutLoad := c.load(readout, c.readoutBusy(), beam)
-	for _, l := range c.limits { // a machine that the prescales have relieved is still the cause of them
-		if load := c.seconds(l, beam); l.kind == model.ReadoutResource && load > readoutLoad {
-			readout, readoutLoad = l.resource, load
-		}
-	}
-	if m := &pl.memory; m.busy > readoutLoad && c.machines.all[c.machines.of[m.busiest]].dedicated {
-		readout.machine, readoutLoad = c.machines.of[m.busiest], m.busy
-	}
+	readouts, readoutLoad := pl.readoutLoad()
 	storesLoad := c.load(theStores, c.storesBusy(), beam)
 	if mostlyWriting && c.blocked > pl.timing.Park {
 		storesLoad = max(storesLoad, 1)
@@ -69,7 +82,7 @@ func (pl *Planner) Loads(mostlyWriting bool) []model.Load {
 	loads := []model.Load{
 		{Resource: model.BufferResource, Load: pl.buffer.load()},
 		{Resource: model.FarmResource, Load: pl.farmLoad()},
-		{Resource: model.ReadoutResource, Nodes: c.machines.all[readout.machine].names, Load: readoutLoad},
+		{Resource: model.ReadoutResource, Nodes: readouts, Load: readoutLoad},
 		{Resource: model.StoresResource, Load: storesLoad},
 		{Resource: model.SpillResource, Nodes: c.machines.namesOf(pl.spills.fullest), Load: pl.spillLoad()},
 	}

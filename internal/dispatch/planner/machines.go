@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/proto/timing"
 	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/site"
 )
@@ -14,6 +15,9 @@ const workingAbove, crowdedAbove, saturatedAbove = 0.4, 0.75, 0.9
 
 // The attempts' waits are taken for chance if they are spread over more than fewMachines, and only up to longestChance.
 const fewMachines, longestChance = 8, 150 * time.Millisecond
+
+// blameMemory is how many attempts' waits decide whether one of so few machines is to blame.
+const blameMemory = 32
 
 // machine is the readouts that share one port and one processor.
 type machine struct {
@@ -30,6 +34,8 @@ type machine struct {
 	catchingUp bool
 	// waited is the seconds that recent attempts have waited for it, and fresh is the part that is still to be folded in.
 	waited, fresh float64
+	// blamed counts the attempts that waited longest for it, among the last blameMemory or so that waited. It is kept for fewMachines only.
+	blamed float64
 	// lagging is how long builders are waiting for it, if that is far longer than for most, and otherwise 0.
 	lagging time.Duration
 	// holdsUp means that many builders wait for it, for far longer than they did while the site kept up. It may have paused, or have a queue.
@@ -113,7 +119,29 @@ func (m *machines) note(r wire.Result) {
 		on := &m.all[m.of[r.Slowest]]
 		m.repeats = smooth(m.repeats, ratio(on.waited+on.fresh, m.waited))
 		on.fresh, m.waited = on.fresh+r.Waited.Seconds(), m.waited+r.Waited.Seconds()
+		if len(m.all) <= fewMachines && r.Waited > timing.LagAfter {
+			for i := range m.all {
+				m.all[i].blamed *= 1 - 1.0/blameMemory
+			}
+			on.blamed++
+		}
 	}
+}
+
+// singledOut reports whether the waits for a machine are evidence against it. A builder whose own port is narrow loses packets
+// of any link, and among a few machines the recent attempts often wait for the same one by chance. Among many they do not.
+func (m *machines) singledOut(machine int) bool {
+	if len(m.all) == 1 || len(m.all) > fewMachines {
+		return true
+	}
+	own, all := m.all[machine].blamed, 0.0
+	for i := range m.all {
+		all += m.all[i].blamed
+	}
+	if m.all[machine].sending > 0 && all-own < 1 { // its links show it before attempts have ended
+		return true
+	}
+	return own > 2*(all-own)/float64(len(m.all)-1)+blameMemory/8
 }
 
 // chance is the part of an attempt's wait that is no queue. Among hundreds of links some packet is always late, but each

@@ -18,14 +18,16 @@ const recallAbove = 0.55
 
 // MayRecall reports whether the memory is about to run out, and a new attempt would be quicker than one of an earlier step.
 func (pl *Planner) MayRecall() bool {
-	s, g := pl.step(), pl.floor.read
-	// With hundreds of readouts the messages cost as much as the bytes, so a readout that is short would gain nothing.
-	// SparedMachines has the exception.
-	if pl.sizer.sliceBytes > timing.ModestSliceBytes && !pl.capacity.readoutsKeepUp() {
-		return false
-	}
+	g := pl.floor.read
 	filling := pl.urgent() || g.inMemory > recallAbove*g.room
-	return filling && s.early && s.level == len(pl.ladder.levels)-1 && s.parking != parkAll && pl.waits.provenDelay() < pl.timing.Park/4
+	return filling && pl.AfreshAtTheTop() && pl.step().parking != parkAll && pl.waits.provenDelay() < pl.timing.Park/4
+}
+
+// AfreshAtTheTop reports whether a new attempt would be at the top level, and would gain by that. With hundreds of readouts the
+// messages cost as much as the bytes, so a readout that is short would gain nothing. SparedMachines has the exception.
+func (pl *Planner) AfreshAtTheTop() bool {
+	s := pl.step()
+	return s.early && s.level == len(pl.ladder.levels)-1 && (pl.sizer.sliceBytes <= timing.ModestSliceBytes || pl.capacity.readoutsKeepUp())
 }
 
 // urgent reports whether the oldest slices cannot be left to end by themselves. Behind a readout's queue they are overtaken by
@@ -35,9 +37,10 @@ func (pl *Planner) urgent() bool {
 	return pl.floor.pressed || g.reach > recallAbove*g.room && !pl.capacity.readoutsKeepUp()
 }
 
-// Outdated reports whether a slice in flight was planned below the top level, and has work left to do.
+// Outdated reports whether a slice in flight was planned below the top third of the levels, and has work left to do. Within that
+// third, a new attempt would save less than this one has done.
 func (pl *Planner) Outdated(s *Slice) bool {
-	return s.Builds() && !s.writing && (!s.Early || s.Level < len(pl.ladder.levels)-1 && (!x("1") || s.each.examined > 0.25))
+	return s.Builds() && !s.writing && (!s.Early || 3*s.Level < 2*(len(pl.ladder.levels)-1))
 }
 
 // Outlast reports whether so many events would take longer than the memory has left, at the speed at which results are coming.
@@ -72,8 +75,8 @@ func (pl *Planner) SparedMachines() (spared []SparedMachine) {
 			return nil
 		case m.holdsUp || m.standsOut:
 			afresh := pl.afresh()
-			if x("L") && pl.Losing(pl.ticked) {
-				afresh = 0
+			if pl.Losing(pl.ticked) { // its queue is mostly of events that are being given up
+				afresh = pl.flow.calm
 			} else if m.queues() { // it lacks processor time, which their messages take too
 				afresh *= 2
 			}

@@ -52,7 +52,7 @@ func (pl *Planner) Plan(now time.Duration, r ids.Range, age time.Duration, again
 	size := pl.sliceEvents(sliceBytes, s.each)
 	if s.Spilled {
 		size = min(size, pl.mostSpilled())
-	} else if x("S") && s.Level < len(pl.ladder.levels)-1 {
+	} else if s.Level < len(pl.ladder.levels)-1 {
 		size = min(size, pl.mostForTheStores(s.each))
 	}
 	// A retry is quicker in two halves, but those cost the readouts twice the messages.

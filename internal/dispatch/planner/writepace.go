@@ -40,13 +40,13 @@ func (pl *Planner) mostSpilled() uint64 {
 	return uint64(min(max(longest*w.events/w.seconds, least), wire.MaxSliceEvents))
 }
 
-// mostForTheStores is the most events that a live slice may have, if each asks so much of the site. However long the stores' queue
+// mostForTheStores is the most events that a live slice below the top level may have, if each asks so much of the site. However long the stores' queue
 // is, leastInFlight slices may join it. A write cannot be taken back, so together they must leave a higher level the time to act.
 func (pl *Planner) mostForTheStores(each work) uint64 {
 	l := pl.capacity.limitOf(theStores)
 	if l == nil {
 		return math.MaxUint64
 	}
-	fit := ratio(pl.timing.Buffer.Seconds()*float64(za)/200/leastInFlight, pl.capacity.seconds(*l, each))
+	fit := ratio((pl.timing.Buffer / 2 / leastInFlight).Seconds(), pl.capacity.seconds(*l, each))
 	return uint64(min(max(fit, pl.rate*pl.timing.Gather.Seconds(), 1), wire.MaxSliceEvents))
 }

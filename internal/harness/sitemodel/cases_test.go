@@ -118,11 +118,15 @@ func TestStarvedMachines(t *testing.T) {
 			Fill: with(14*s, Fault{5 * s, Starve(60, lasting...)}, Fault{7 * s, Starve(40, 0.5, 0.5)}),
 		},
 		{
-			name: "a second is starved before the first is relieved", seeds: 2, target: inTime,
+			name: "a second is starved before the first is relieved", seeds: 2, want: []limit{dead(0.02)}, target: inTime,
 			Fill: with(13*s, Fault{5 * s, Starve(40, 0.5, 0.5)}, Fault{6 * s, Starve(60, lasting[:7]...)}, Fault{8 * s, Starve(80, 0.5, 0.5)}),
 			bug:  "Y6: a stall that meets the backlog of another causes dead time, and no machine is probed under prescales",
 		},
 		{name: "one that every event needs", Fill: with(9*s, Fault{5 * s, Starve(118, 0.7, 0.7)}), seeds: 4, want: []limit{nothingShed}},
+		{
+			name: "one that every event needs is far short", Fill: with(10*s, Fault{5 * s, Starve(118, 0.29, 0.8, 0.53)}), seeds: 1, target: []limit{dead(0.02)},
+			bug: "building in two steps makes the stall of a machine that every event needs worse",
+		},
 		{
 			name: "two or three at any moment", Fill: with(16*s, Fault{0, KeepStarving(120, 0.7)}), seeds: 2, target: []limit{dead(0)},
 			bug: "Y6: readout machines that are starved for seconds cause dead time",

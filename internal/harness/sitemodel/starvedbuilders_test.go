@@ -3,12 +3,12 @@ package sitemodel
 import "testing"
 
 // A builder that its host starves takes two to four times as long, and still speaks on time (journal/whose-tail.md).
-// The target is what such a site keeps to with no fault. About one seed in four passes a second.
+// The target is what such a site keeps to with no fault. About one seed in six passes a second.
 func TestStarvedBuildersAfterAHandover(t *testing.T) {
 	hung, starved := Fault{7 * s, Pause(Dispatcher, ForGood)}, Fault{7100 * ms, Every(150*ms, Slow(Builders(3), 2.5, s))}
 	judge(t, []trial{{
-		name: "hung", Fill: onCrowdedHosts(200_000, 9*s, hung, starved), seeds: 6, want: []limit{dead(0)},
-		target: []limit{residence(850 * ms)}, bug: "a slice whose events are already old is hedged no sooner than a fresh one",
+		name: "hung", Fill: onCrowdedHosts(200_000, 9*s, hung, starved), seeds: 6, want: []limit{dead(0), residence(1100 * ms)},
+		target: []limit{residence(850 * ms)}, bug: "a builder that is starved after it has fetched a slice holds it for twice the usual time",
 	}})
 }
 
