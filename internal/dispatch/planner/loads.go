@@ -62,7 +62,7 @@ func (pl *Planner) readoutLoad() (names []string, load float64) {
 	switch m := &pl.memory; {
 	case m.busy > load && c.machines.all[c.machines.of[m.busiest]].dedicated:
 		return c.machines.namesOf(m.busiest), m.busy
-	case c.machines.singledOut(slowest), c.machines.all[slowest].queues():
+	case c.machines.singledOut(slowest), c.machines.all[slowest].saturated():
 		return c.machines.all[slowest].names, load
 	case pl.farmLoad() >= 1:
 		return nil, min(load, 0.99)

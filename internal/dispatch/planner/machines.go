@@ -114,12 +114,14 @@ func (m *machines) startFrom(start parcel.Set) {
 	}
 }
 
-func (m *machines) note(r wire.Result) {
+// note takes a result. Only whole events ask the same of every machine: in two steps, a builder with a narrow port waits
+// longest for the one that has the first boards.
+func (m *machines) note(r wire.Result, whole bool) {
 	if r.Slowest < len(m.of) {
 		on := &m.all[m.of[r.Slowest]]
 		m.repeats = smooth(m.repeats, ratio(on.waited+on.fresh, m.waited))
 		on.fresh, m.waited = on.fresh+r.Waited.Seconds(), m.waited+r.Waited.Seconds()
-		if len(m.all) <= fewMachines && r.Waited > timing.LagAfter {
+		if whole && len(m.all) <= fewMachines && r.Waited > timing.LagAfter {
 			for i := range m.all {
 				m.all[i].blamed *= 1 - 1.0/blameMemory
 			}
