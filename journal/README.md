@@ -606,3 +606,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [tables-had-false-columns.md](bugs/tables-had-false-columns.md): Tables had columns that were false because nothing was kept for them.
 - [the-control-rooms-history-misled.md](bugs/the-control-rooms-history-misled.md): The control room's history misled.
 - [two-ordinary-spellings.md](bugs/two-ordinary-spellings.md): Two ordinary spellings were mishandled.
+- [a-large-site-took-no-slices-back.md](bugs/a-large-site-took-no-slices-back.md): A large site took no slices back.
+- [a-noisy-board-lost-beam-at-first.md](bugs/a-noisy-board-lost-beam-at-first.md): A noisy board lost beam at first.
+- [chance-waits-named-a-sound-readout.md](bugs/chance-waits-named-a-sound-readout.md): Chance waits named a sound readout.
+- [narrow-farm-ports-were-given-slices-twice.md](bugs/narrow-farm-ports-were-given-slices-twice.md): Narrow farm ports were given slices twice.
+- [narrow-ports-at-the-stores-cost-beam.md](bugs/narrow-ports-at-the-stores-cost-beam.md): Narrow ports at the stores cost beam.
+- [old-slices-waited-for-slow-builders.md](bugs/old-slices-waited-for-slow-builders.md): Old slices waited for slow builders.
+- [spilled-events-gave-up-waiting-too-soon.md](bugs/spilled-events-gave-up-waiting-too-soon.md): Spilled events gave up waiting too soon.
