@@ -19,3 +19,9 @@ A test that fails now and then can block all work, so every failure of a full ru
 | `TestSchedules`, seed 1427 | [A new bug in the fix for a menu that flipped back](bugs/a-returning-dispatcher-flipped-a-menu-back.md#a-bug-in-the-first-fix) | In the readout |
 | `TestEventMarksOnlyAsOftenAsTheReadoutAsks`, with and without the race detector | A mark now covers twice as many events, and the test's count was for the old number | Its events come twice as fast, with the same limits |
 | `TestAProgramWithAnEarlierHeaderIsStillForked` | An old race: [the launcher's own signal passed for an interruption](bugs/the-launchers-signal-passed-for-an-interruption.md) | In the launcher. The test is unchanged |
+
+## At `788cec12`
+
+| Test | Cause | Fix |
+|---|---|---|
+| `TestANodeWithADamagedCopyOrOtherArithmeticIsNamedAndDecidesNothingWrong`, with the race detector | A new guard [distrusted the load for far too long](bugs/a-first-reading-of-the-load-was-trusted.md) on a site with a buffer of two minutes | In the guard. The test is unchanged |

@@ -3,7 +3,6 @@ package control
 // This file asks whether the nodes that would be left could bear the load that the dispatcher has measured.
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"valmont.example/kestrel/internal/monitor"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/proto/timing"
 )
 
 // loadLag is how long the loads in the status take to show that a node has left. They are medians of the dispatcher's
@@ -33,21 +33,23 @@ func (q *stopQuestion) checkLoad(resource model.Resource, nodes string, h headco
 		q.object(true, "the beam would need %.0f%% of the %s that are left, which are %d of %d", 100*load, nodes, len(h.left), len(h.measured))
 	} else if load > q.shareShown() {
 		q.fleeting = true
-		q.object(true, "the beam may need more than the %s that are left, since its load is still rising; that takes up to %v from the fill's start", nodes, loadLag(q.readoutBuffer))
+		q.object(true, "the beam may need more than the %s that are left, since its load is still rising; that takes up to %v from the fill's start",
+			nodes, timing.For(1, q.readoutBuffer).Park+monitor.LoadWindow/2)
 	}
 }
 
-// shareShown is the least share of a steady beam's load that the estimate shows by now. It starts at zero with the fill.
+// shareShown is the share of a steady beam's load that the status shows by now. The dispatcher takes the beam's rate over a
+// window, which may reach back before the fill's start, and the status has the median of its recent estimates.
 func (q *stopQuestion) shareShown() float64 {
-	run := q.status.Run
+	run, window := q.status.Run, timing.For(1, q.readoutBuffer).Park
 	if run == nil || run.Ended {
 		return 1
 	}
 	age := q.Now.Sub(run.Began()) + time.Duration(run.OffsetNs)
-	if age <= 0 || age >= loadLag(q.readoutBuffer) {
+	if age = max(age-monitor.LoadWindow/2, age/2); age <= 0 || age >= window {
 		return 1
 	}
-	return 1 - math.Exp(-age.Seconds()/q.readoutBuffer.Seconds())
+	return age.Seconds() / window.Seconds()
 }
 
 // loadUnknown reports whether there may be beam whose load has not been measured.

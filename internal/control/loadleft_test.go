@@ -71,7 +71,7 @@ func TestAFirstReadingOfTheLoadIsNotTrusted(t *testing.T) {
 	}{
 		"a first reading":       {6 * time.Second, 0, 0.61, true},
 		"a far lower one":       {6 * time.Second, 0, 0.1, false},
-		"a settled one":         {70 * time.Second, 0, 0.74, false},
+		"a settled one":         {8 * time.Second, 0, 0.74, false},
 		"a fill's second run's": {6 * time.Second, time.Hour, 0.61, false},
 	} {
 		q := newStopQuestion(rollOf(smallSite()), smallSite(), "farm-0")

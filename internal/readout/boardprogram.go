@@ -20,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/feed"
+	"valmont.example/kestrel/internal/site/signalsums"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -67,6 +68,9 @@ func (p *boardProgram) settings() map[string]string {
 	program := strings.Join(p.Site.BoardProgram, " ")
 	if p.Site.Synthetic() {
 		program = "kestrel detector"
+		if signalsums.Needed(p.Site.ScenarioText) { // an earlier one outlives an upgrade, and would play the files that it first read
+			program += ", which checks its signal files"
+		}
 	}
 	return map[string]string{
 		"KESTREL_READOUT": fmt.Sprint(p.Node.Index), "KESTREL_FIRST_BOARD": fmt.Sprint(p.Node.FirstBoard), "KESTREL_BOARDS": fmt.Sprint(p.Node.Boards),

@@ -31,7 +31,7 @@ func (p *boardProgram) replaceOutdated(ctx context.Context, inRun func() bool) {
 		p.note(func() {
 			p.hindrance = &model.Obstacle{Cause: fmt.Sprintf("its board program was started with %s, and is replaced once the readout has no open run", setting)}
 		})
-		for inRun() && pace.Sleep(ctx, programCheck) {
+		for inRun() && p.locked() && pace.Sleep(ctx, programCheck) { // one that has died is replaced at once
 		}
 		for _, process := range processes {
 			if ctx.Err() == nil {

@@ -15,3 +15,7 @@
 **Tests.** `TestOnlyEvidenceClearsASuspicion`, `TestAMoverReportsAMissingFileButNoMissingMount`, `TestAMoverWritesNothingToABareMountPoint`, `TestAFileThatWasOnceMisreadIsNotClearedByReadingWell`, `TestAListedTableIsMadeAgainOnlyForAnotherRecipe` and `TestASuspicionPausesFreeingEvenOfABatchThatHasBeenChecked`. `TestMovers` now fails on any loss at a destination that was not harmed, which seed 94 did with `Confirm` taken out. Its movers still make no tables, and a paused one still touches its files, so only the scripts show those cases whole.
 
 **Cost.** A suspicion takes two looks at the lock or mark and at most one reading of the manifest before control hears of it. Each attempt lists the marks once more. Before site version 4, a new turn still makes the unrecorded tables again.
+
+## What its tester found
+
+The fix had a regression. If the mount went away just after wrong bytes had been read from an only copy, the suspicion was dropped, and up to 273 more blocks were freed there once it was back. A bare mount point explains only a missing file, so a misreading now stands. `TestWrongBytesAreNotForgottenWhenTheMountGoesAway` shows it. A file that is truly missing while the mount is away too is found by the next pass.

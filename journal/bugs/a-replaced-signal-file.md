@@ -18,3 +18,7 @@ Having the boards report their sums would have spared control the files. It need
 **Cost.** Control's nodes need the files, and the leader reads them at each start. The first fill after a replacement begins while the boards simulate their library again. If that outlasts `readout_buffer`, its first events are incomplete.
 
 Nodes may not import the scenario's package, so that none knows what is done to it. Control uses `site/signalsums`, which reads only the names of the files and their sums. That is the one thing that a node now knows of the synthetic detector.
+
+## What its tester found
+
+After an upgrade by the manual, the bug was back, and the run recorded a checksum that it had not played. A readout's synthetic detector outlives the readout's restart, so it was still the earlier program. On a site with signal files, the readout now counts such a program as outdated, and replaces it once no run is open. `TestAnEarlierSyntheticDetectorIsOutdatedIfItPlaysSignalFiles` shows it. A detector that an operator starts is not replaced, and the changelog says to restart it.

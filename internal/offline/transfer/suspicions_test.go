@@ -119,3 +119,17 @@ func TestAFileThatWasOnceMisreadIsNotClearedByReadingWell(t *testing.T) {
 		}
 	}
 }
+
+// A dying disk gives wrong bytes, and then drops out.
+func TestWrongBytesAreNotForgottenWhenTheMountGoesAway(t *testing.T) {
+	r := newRig(t)
+	c := r.marked(r.config(false))
+	r.run(c)
+	folder, err := verify.Open(r.Context(), c.Config)
+	r.must(err)
+	suspected := folder.OnlyCopyLost(r.manifest().SettledFiles(), ids.Of(ids.One(1))).After(errors.New("another checksum"))
+	r.unmount()
+	if loss, err := verify.Confirm(r.Context(), suspected, nil); loss == nil {
+		t.Errorf("no loss is confirmed: %v", err)
+	}
+}

@@ -72,6 +72,9 @@ func AddTo(text string) (string, error) {
 	return text + string(added), err
 }
 
+// Needed reports whether a scenario has signal files.
+func Needed(text string) bool { return len(listIn(text, filesKey)) > 0 }
+
 // In returns the checksums in a run's record of its scenario. There are none before site version 4.
 func In(text string) []string { return listIn(text, sumsKey) }
 

@@ -48,7 +48,7 @@ func Confirm(ctx context.Context, suspected *LossError, lock destination.Writer)
 	switch {
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
-	case errors.Is(err, destination.ErrStrange): // the missing mark stops all freeing by itself
+	case errors.Is(err, destination.ErrStrange) && !suspected.misread: // a bare mount point explains a missing file, but not wrong bytes
 		return nil, err
 	case err != nil:
 		return suspected, nil
