@@ -456,3 +456,15 @@ func TestAFaultThatOnlyLongerWindowsShowIsUnlearnt(t *testing.T) {
 	r.becomes("", 70)
 	r.stays("", 900)
 }
+
+func TestAFaultIsNamedThoughFewSoundEntriesCameBeforeIt(t *testing.T) {
+	skipIfShort(t)
+	r, factor := withBroadBoard(t, 0.05)
+	r.stays("", 40)
+	*factor = 0.5
+	r.becomes("7", 1100)
+	r.stays("7", 600)
+	*factor = 1
+	r.becomes("", 600)
+	r.stays("", 1800)
+}

@@ -12,6 +12,9 @@ const (
 	// A board has changed if over boardTolerance of its entries have moved by more than the factor boardSlack, and to
 	// beyond the next bin. A train of busy events hits each board in fewer of them.
 	boardTolerance, boardSlack = 0.25, 1.1
+	// grossExcess is for comparisons with few entries. If that share more than the tolerance seems to have moved, it need only be
+	// significant that any have.
+	grossExcess = 0.15
 	// shapeTolerance is the share of any other histogram's entries that may move.
 	shapeTolerance = 0.1
 	// widestLuminosity is the greatest factor in such a histogram's entries for each event that is put down to the luminosity.
@@ -50,10 +53,12 @@ type sample struct {
 	cells []uint64
 	// events says, by row, how many events could have given it entries. It is 0 for a row of which nothing is known.
 	events []uint64
+	// few marks counts that may be too few to show that a change passes the tolerance.
+	few bool
 }
 
 func (l *layout) emptySample() sample {
-	return sample{make([]uint64, l.rows*l.width), make([]uint64, l.rows)}
+	return sample{cells: make([]uint64, l.rows*l.width), events: make([]uint64, l.rows)}
 }
 
 func (l *layout) row(s sample, row int) []uint64 { return s.cells[row*l.width:][:l.width] }
@@ -148,7 +153,11 @@ func (l *layout) compareBoardShapes(now, usual sample, verdicts []verdict) (comm
 		tolerance += 2 * shared
 	}
 	for _, b := range boards {
-		verdicts[b.row].consider(shapeSurprise(b.now, b.usual, b.moved-tolerance), threshold(l.Alarm, len(boards)), func() string {
+		excess := b.moved - tolerance
+		if usual.few && excess >= grossExcess {
+			excess += boardTolerance
+		}
+		verdicts[b.row].consider(shapeSurprise(b.now, b.usual, excess), threshold(l.Alarm, len(boards)), func() string {
 			return l.Axes[1].Column + " " + times(b.now.mean, b.usual.mean)
 		})
 	}

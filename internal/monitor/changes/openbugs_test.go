@@ -16,7 +16,7 @@ func (r *rig) foundAfter(seconds int) string {
 func TestOpenBugAFaultAmongABoardsFirstEntriesBecomesUsual(t *testing.T) {
 	skipIfShort(t)
 	r, factor := withBroadBoard(t, 0.05)
-	r.stays("", 40)
+	r.stays("", 20)
 	*factor = 0.5
-	openbug.Expect(t, r.foundAfter(1100) == "", "a fault that begins before a board has given 200 entries can become usual")
+	openbug.Expect(t, r.foundAfter(1100) == "", "a fault that begins before a board has given about 80 entries can become usual")
 }

@@ -13,7 +13,8 @@ const (
 	// movedLuminosity is the factor by which the boards must have changed together for the usual to be learnt afresh.
 	movedLuminosity = 1.1
 	// A row's first counts are those of the first firstWindows, and of as many more as it takes to have firstEntries.
-	firstWindows, firstEntries = 8, 200
+	// More would prove more, but a fault that began among them would be diluted.
+	firstWindows, firstEntries = 8, leastEvents
 	// leastAlike is how many boards it takes to tell which of them is odd.
 	leastAlike = 3
 )
@@ -62,7 +63,7 @@ func (t *track) learnAfresh() { t.usual, t.first, t.Windows = t.emptySample(), t
 // compareWithFirst takes one of the longer windows. A change that only these can show may have been learnt from the shortest
 // meanwhile. So a row that differs more from its first counts than from the usual gets that verdict, and is returned.
 func (t *track) compareWithFirst(window sample, verdicts []verdict) (diluted []int) {
-	ofFirst, _ := t.compare(window, t.first)
+	ofFirst, _ := t.compare(window, sample{cells: t.first.cells, events: t.first.events, few: true})
 	for row, v := range ofFirst {
 		if v.strength > max(verdicts[row].strength, 1) {
 			verdicts[row], diluted = v, append(diluted, row)
