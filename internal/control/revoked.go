@@ -76,11 +76,15 @@ func (l *leader) unproved(lg *ledger.Ledger) bool {
 // commandsWait reports whether a user who gives a command may be revoked. The operator of a new site must be served.
 func (l *leader) commandsWait(lg *ledger.Ledger) bool { return l.unproved(lg) && !lg.Blank() }
 
-// needsProvedList reports whether a request is a command that a revoked user could be giving. A control node's page has a
-// node's credentials too, but calls over a node's connection. A recovery is how the list gets proved, and has its own check.
+// writings are the calls that give what people have written or ordered. The crew needs none of them to find the silent stores.
+var writings = []string{userapi.CallHistory.Path, userapi.CallNotes.Path, userapi.CallMenu.Path, userapi.CallMenus.Path, userapi.CallMenuHistograms.Path}
+
+// needsProvedList reports whether a request is a command, or asks for writings, and could be a revoked user's. A control
+// node's page has a node's credentials too, but calls over a node's connection. A recovery is how the list gets proved, and
+// has its own check.
 func needsProvedList(peer credentials.Identity, r *http.Request, call rpc.Signature) bool {
 	byUser := peer.Role != credentials.Node || r.TLS.NegotiatedProtocol == rpc.NodeProtocol
-	return byUser && call.Access.IsCommand() && call.Path != userapi.CallRecover.Path
+	return byUser && (call.Access.IsCommand() && call.Path != userapi.CallRecover.Path || slices.Contains(writings, call.Path))
 }
 
 // checkMayRecover keeps a user who may be revoked from giving up the only stores that know of it. One silent rack is
@@ -131,7 +135,7 @@ func (l *leader) checkUser(ctx context.Context, user string, proved bool) error 
 		case sure && !waits:
 			return nil
 		case sure && late:
-			return rpc.ErrNotReady.With("control cannot tell whose credentials are revoked until more stores answer, so it takes no user's command; " +
+			return rpc.ErrNotReady.With("control cannot tell whose credentials are revoked until more stores answer, so it takes no user's command, and shows no history, menu or note; " +
 				"start the stores that `kestrel status` names, or give the command on a control machine with --as-node")
 		case late:
 			return rpc.ErrNotReady.With("control serves no user until it has heard from the stores who is revoked; start the stores, or look in their logs for why they do not call")

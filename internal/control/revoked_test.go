@@ -3,6 +3,8 @@ package control
 import (
 	"errors"
 	"maps"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -90,6 +92,20 @@ func TestAnOldBackupTakesNoUsersCommandUntilAStoreVouchesForItsList(t *testing.T
 	c.want(c.operator.Acknowledge(ctx, "none"), rpc.ErrNotReady)
 	c.want(page.Acknowledge(rpc.OnBehalfOf(ctx, "ada"), "none"), rpc.ErrNotReady)
 	c.want(c.node.Acknowledge(ctx, "none"), rpc.ErrNotFound)
+	var asking sync.WaitGroup // each refusal takes a while
+	for name, ask := range map[string]func() error{
+		"history": func() error { _, err := c.operator.History(ctx); return err },
+		"notes":   func() error { _, err := c.operator.Notes(ctx, "any"); return err },
+		"menus":   func() error { _, err := c.operator.Menus(ctx); return err },
+		"menu":    func() error { _, err := c.operator.Menu(ctx, ""); return err },
+	} {
+		asking.Go(func() {
+			if err := ask(); !errors.Is(err, rpc.ErrNotReady) || !strings.Contains(err.Error(), "revoked") {
+				t.Errorf("a user who may be revoked asks for the %s, and gets %v", name, err)
+			}
+		})
+	}
+	asking.Wait()
 	beat(c.site.Of(site.Store)[0], true)
 	c.want(c.operator.Acknowledge(ctx, "none"), rpc.ErrNotFound)
 	openbug.Expect(t, refusal == nil, "L14: control shows its status by an old backup's list of revoked users")
