@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -106,6 +107,34 @@ var commandDoctorings = []doctoring{
 }
 
 func TestCommandsAreHeldToAccount(t *testing.T) { testDoctorings(t, stranded, commandDoctorings) }
+
+func TestAMaskMayBeginBeforeItsAnswerOnlyIfItWasOverdueInAFault(t *testing.T) {
+	for name, c := range map[string]struct {
+		ahead                    time.Duration // of the ID that the operator was told
+		fault, recorded, excused bool
+	}{
+		"all three hold":        {3 * time.Second, true, true, true},
+		"it was not overdue":    {time.Second, true, true, false},
+		"nothing had failed":    {3 * time.Second, false, true, false},
+		"the history is silent": {3 * time.Second, true, false, false},
+	} {
+		j := judge{Record: stranded(t)}
+		told := j.Masks[0]
+		told.FromID = j.idAt(told.Given.Add(c.ahead))
+		began := told.FromID - 1
+		j.Orders = []record.Order{{Attempts: []record.Attempt{{From: told.Given, Until: told.Given.Add(time.Second)}}}}
+		j.Faults, j.History, j.Listed.Masks = nil, nil, nil
+		if c.fault {
+			j.Faults = []record.Fault{{Do: record.Kill, Nodes: []string{"control-0"}, From: told.Given, Until: told.Given.Add(time.Second)}}
+		}
+		if c.recorded {
+			j.History = []record.Change{{Action: "mask advanced", Detail: fmt.Sprintf("it was ordered for ID %d, and is due at ID %d", told.FromID, began)}}
+		}
+		if excused := j.advanced(told).FromID == began; excused != c.excused {
+			t.Errorf("%s: excused: %t", name, excused)
+		}
+	}
+}
 
 func TestOnlyAReadoutThatIsGivenUpMayCostTheStoppedRun(t *testing.T) {
 	given := time.Unix(100, 0)

@@ -27,6 +27,7 @@ type operator struct {
 	listed    []model.Block // of a survey that is not over
 	givenUp   bool          // a recovery waits only for stores that are destroyed
 	awayUntil time.Duration // nobody reads the blocks until then
+	dithers   time.Duration // for this much longer before it ends the hold of a recovery
 	left      string        // to do, by the last survey that waited for no manifest
 	started   int
 	numbers   map[int]ids.Run // of the runs that it has started, since a recovery may pass some over
@@ -303,7 +304,7 @@ func (o *operator) endRecoveryHold() {
 	} else if o.now > o.calmAt+healWithin {
 		o.failf("no progress: %v after the last fault, a recovery still holds stage two", healWithin)
 	}
-	o.after(o.between(0, time.Second), func() {
+	o.after(o.dithers+o.between(0, time.Second), func() {
 		o.give(func(l *ledger.Ledger, now time.Time) error { return l.EndRecoveryHold("sim", now) }, func() {})
 	})
 }

@@ -155,6 +155,7 @@ var plantedBugs = []plantedBug{
 	{"a written-off rack counts as heard", "control/commitlog/stale.go", "w.WrittenOff && !w.RecordedSilent:", "false:"},
 	{"a backup excuses stores that have returned", "control/commitlog/stale.go", "case !w.RecordedSilent || w.Live ||", "case !w.RecordedSilent ||"},
 	{"the hold of a recovery never ends", "control/ledger/gating/recoveryhold.go", "f.HoldEnded = fact.At", "_ = f"},
+	{"stage two ignores the hold of a recovery", "control/ledger/gating/gates.go", " || gs.recoveryHolds", ""},
 	{"every recovery holds stage two", "control/ledger/recover.go", "lossy || len(blank) > 0 {", "true {"},
 	{"a recovery never gives up two racks", "control/ledger/recover.go", "(!r.loseData || slices.ContainsFunc(missing, func(st *tracker.Store) bool { return st.Live }))", "true"},
 	{"a site without commits cannot recover", "control/ledger/recover.go", "case r.commits.New && ", "case false && "},

@@ -108,6 +108,7 @@ func siteVerbs() map[string]func(w *world, lasts time.Duration) {
 		"shift-stop":        func(w *world, _ time.Duration) { w.orderStop() },
 		"shift-menus":       func(w *world, _ time.Duration) { w.orderOtherMenu() },
 		"wipe-at-all-clear": wipeAtAllClear,
+		"dither":            func(w *world, lasts time.Duration) { w.operator.dithers = lasts },
 		// Nobody reads the blocks until so long after the next result is on two racks.
 		"read-after-next-result": func(w *world, lasts time.Duration) {
 			w.operator.awayUntil = time.Hour

@@ -13,6 +13,7 @@ import (
 	"valmont.example/kestrel/internal/format/segment"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
+	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/judge"
 	"valmont.example/kestrel/internal/selection/menu"
 )
@@ -26,7 +27,8 @@ type runner struct {
 	*farmNode
 	stagetwo.Ledger // nil: it is not asked for menus
 	storesFailed    bool
-	split           bool // the task has events that a split task left, which the pipeline for suspects never sets aside
+	split           bool                 // the task has events that a split task left, which the pipeline for suspects never sets aside
+	held            map[ids.Fill]ids.Set // the events that a recovery held as the task was granted
 }
 
 func (f *farmNode) startStageTwo() {
@@ -63,6 +65,7 @@ func (r *runner) Lease(ctx context.Context, asked nodeapi.LeaseRequest) (*nodeap
 		task := l.Lease(asked, now)
 		if task != nil {
 			r.noteTerms(l, task)
+			r.held = heldByRecovery(l, task, now)
 		}
 		return task, nil
 	})
@@ -80,6 +83,25 @@ func (r *runner) Lease(ctx context.Context, asked nodeapi.LeaseRequest) (*nodeap
 		r.Wait(ctx, r.between(100*time.Millisecond, 400*time.Millisecond), nil)
 	}
 	return task, err
+}
+
+// heldByRecovery returns the events that a task must leave undecided, since users are told that the hold after a
+// --lose-data covers their blocks.
+func heldByRecovery(l *ledger.Ledger, task *nodeapi.Task, now time.Time) map[ids.Fill]ids.Set {
+	if !l.HasBreak() || task.Kept {
+		return nil
+	}
+	held := map[ids.Fill]ids.Set{}
+	for _, run := range l.Status(now).Backlog.HeldByRecovery {
+		page, _ := l.Blocks(userapi.BlockQuery{Run: run}) // users are told nothing if this fails
+		for _, b := range page.Blocks {
+			if events := held[b.Fill]; b.HeldByRecovery {
+				events.Add(ids.Range{First: b.First, End: b.End})
+				held[b.Fill] = events
+			}
+		}
+	}
+	return held
 }
 
 func (r *runner) RenewPeriod() time.Duration { return nodeapi.RenewPeriod }
@@ -153,6 +175,9 @@ func (r *runner) Put(ctx context.Context, kind segment.Kind, name uint64, write 
 func (r *runner) judge(ctx context.Context, produce func(func(judge.Case) error) error, consume func(judge.Judged)) error {
 	r.Wait(ctx, r.between(time.Millisecond, pick[time.Duration](r.world, 20, 20, 20, 400)*time.Millisecond), nil)
 	return produce(func(c judge.Case) error {
+		if r.held[c.Fill].Has(c.ID) {
+			r.failf("stage two judges event %d of fill %d, which a recovery holds", c.ID, c.Fill)
+		}
 		v := parcel.Verdict{Range: ids.One(c.ID), Outcome: decision(c.Fill, c.ID, c.Setting)}
 		if c.ID%suspectOneIn == 0 && !c.Suspect && !r.split {
 			r.seen["suspect"]++
