@@ -28,8 +28,9 @@ events show as undecided, unless --count-open reads them from the stores.
 A block whose events were judged under several settings (menu, prescale level and
 masked boards) is followed by a row for each, with its IDs.
 
-A complete block never changes. A damaged one can, until it is freed: a late result
-fills its dead time, and raises its revision.`,
+A complete block's decisions and counts never change within the promised faults, though
+it can gain flags. A damaged block can change until it is freed: a late result fills its
+dead time, and raises its revision.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return o.withSelection(cmd, &chosen, func(r *archive.Reader, run model.RunInfo, q archive.Query) error {

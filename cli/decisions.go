@@ -127,7 +127,7 @@ var explanations = map[string]string{
 	parcel.Saved.String():      "it passed both stages",
 	parcel.Summarised.String(): "it passed both stages only for streams that keep summaries, so its summary is kept, and the rest of it is not",
 	parcel.Debug.String():      "an algorithm panicked, crashed, hung or ran out of steps on it",
-	parcel.DeadTime.String():   "nothing of it survived at the readout, or it was over the limit on an event's size",
+	parcel.DeadTime.String():   "no result of it counts: it was lost or found no room at the readouts, or it was over the limit on an event's size",
 	parcel.Parked.String():     "it is parked, waiting for stage two",
 	parcel.Unjudged.String():   "it is parked, waiting for both stages",
 	parcel.Suspect.String():    "it killed or hung a process, or made an algorithm panic, and is waiting to be judged again",

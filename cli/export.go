@@ -89,7 +89,7 @@ If a block has lost results, the command writes all that is left, and then fails
 	flags.BoolVar(&c.Follow, "follow", false, "wait for blocks to close, until the run is done")
 	flags.IntVar(&c.Workers, "workers", archive.BlocksAtOnce(), "blocks to export at a time")
 	flags.StringSliceVar(&c.Columns, "columns", nil, "`patterns` of the columns to write, such as 'event,weight_*,dimuons_mass' (default: all)")
-	flags.StringSliceVar(&c.AlsoMenus, "also-menus", nil, "add the columns of these stored menu `versions`, to match other runs' files")
+	flags.StringSliceVar(&c.AlsoMenus, "also-menus", nil, "add the columns of these stored menu `versions`, to match other runs' files; with --from, only menus of the same run")
 	flags.StringSliceVar(&payloads, "payloads", nil, "add the bytes of these `boards`, such as 7, 0-11,40 or ecal, as the columns payload_N")
 	flags.TextVar((*yamlfile.Bytes)(&c.FileBytes), "file-size", yamlfile.Bytes(0), "join blocks into files of about this `size` before compression, such as 2GB")
 	cmd.MarkFlagsMutuallyExclusive("kept", "parked")

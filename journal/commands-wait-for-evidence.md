@@ -65,7 +65,7 @@ What remains has two parts.
 - **If every machine was off during the step, no fix exists.** No monotonic clock then spans the step, so the two histories above give every node, present or absent, the same disk, messages and clock readings. A rule must act alike in both. It can refuse all commands for the rest of the fill, but the first history is a plain power cut, after which a dead board must still be masked.
 - **Otherwise a fix is possible, and [was built later](every-node-keeps-the-time.md).** A store, a farm node, another member or an absent readout may have seen the step, and the leader does not ask them. A step that hides a lag of over 30 s is also allowed for only up to 30 s.
 
-`TestOpenBugAStepThatNoNodeSawPutsACommandInThePast` shows the first. [A later fix](bugs/a-leader-ignored-the-time-that-it-had-kept.md) has narrowed the second.
+`TestLimitAStepThatNoNodeSawPutsACommandInThePast` shows the first. [A later fix](bugs/a-leader-ignored-the-time-that-it-had-kept.md) has narrowed the second.
 
 ## Why the boards may go on for 30 s after a stop (K53)
 

@@ -102,7 +102,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | W11 | [A small sample excused a ruinous move (W11)](bugs/a-small-sample-excused-a-ruinous-move.md) | Fixed in part | `TestASmallSampleDoesNotExcuseARuinousMove` |
 | W11 | [Three limits on algorithms that no fix removes](bugs/what-a-time-limit-cannot-tell.md) | Fixed in part | `TestAMenuWhoseOwnCodeIsInNoReleaseEndsWithTheUpgrade` |
 | W11 | [A lesser verdict stands after old disks return in two racks](readouts-bear-witness.md) | Incurable | None |
-| W11 | A step back of all clocks is hidden by feeders that lag | **Open** | [`TestOpenBugAStepThatNoNodeSawPutsACommandInThePast`](../internal/control/ledger/clocksteps_test.go) |
+| W11 | A step back of all clocks is hidden by feeders that lag | **Open** | [`TestLimitAStepThatNoNodeSawPutsACommandInThePast`](../internal/control/ledger/clocksteps_test.go) |
 | W11 | A move reaches a coming menu untried | **Open** | `TestOpenBugAMoveUndoesAMendThatHasParkedNothingYet`, which went with the later fix in 8237159b |
 | W11 | Changed code decides under a menu with no release | **Open** | [`TestOpenBugAChangeOutsideTheFingerprintGoesUnnoticed`](../internal/selection/judge/model_test.go) |
 | T1 | [A run began before its driver had attached](bugs/a-run-began-before-its-driver.md) | Fixed | `TestABoardProgramIsReadyOnlyOnceItsFeederHasShownItself` |
@@ -210,7 +210,7 @@ Testers listed the bugs of `b2c413b` in rows, each of which gathers the bugs tha
 | H9 | [A switch counted unequal farm nodes equally (H9)](bugs/a-switch-counted-unequal-nodes-equally.md) | Fixed | `TestASwitchWeighsFarmNodesByTheirWorkers` |
 | H9 | [Residence passed a second among hung and limping farm nodes (open)](bugs/stragglers-pass-a-second.md) | **Open** | `TestOpenBugLimpingNodesTakeResidencePastASecond` |
 | H9 | [A repaired readout welcomes its feeder to a finished fill for a moment](bugs/a-repaired-readout-restarted-a-finished-fill.md) | Fixed | `TestARepairedReadoutOffersAFinishedFillOnlyIfControlAsksForIt` |
-| W11 | After a step of the clocks and a reboot of every readout, the boards go on after a stop | **Open** | [`TestOpenBugAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop`](../internal/control/ledger/clocksteps_test.go) |
+| W11 | After a step of the clocks and a reboot of every readout, the boards go on after a stop | **Open** | [`TestLimitAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop`](../internal/control/ledger/clocksteps_test.go) |
 | H9 | Once the whole farm is dead, its nodes can be drained only by force | **Open** | [`TestOpenBugNoNodeOfADeadFarmMayStop`](../internal/control/ledger/deadfarm_test.go) |
 | H9 | Residence passes 1 s among limping farm nodes | **Open** | [`TestOpenBugLimpingNodesTakeResidencePastASecond`](../internal/dispatch/openbugs_test.go) |
 | Later | [A calibrated block's first raw file was empty](bugs/a-calibrated-blocks-first-raw-file-was-empty.md) | Fixed | `TestABlockWithAPayloadInStageTwoHasOneRawFile` |

@@ -1,8 +1,8 @@
 package control
 
 // Early versions of Kestrel stored menus whose algorithms are a site's own, and belong to no release. Only fingerprints tie
-// such a *loose* menu to its code, so a change can go unnoticed. It therefore decides only its backlog, and a site
-// reaches version 3 only once that is done.
+// such a *loose* menu to its code, so a change can go unnoticed. It therefore decides only its backlog, and an upgrade
+// can be finished only once that is done.
 
 import (
 	"valmont.example/kestrel/internal/proto/rpc"

@@ -14,4 +14,4 @@ The clocks were set, every readout rebooted, and control got a new leader whose 
 
 **Cost.** None.
 
-**What remains.** The leader may have missed the fill's order, for example because it has restarted. If every machine was off during the step, [no fix exists](../commands-wait-for-evidence.md#what-no-rule-can-cure). Otherwise a store, a farm node or another member may have kept the time, and the leader does not ask them. That has not been tried. `TestOpenBugAStepThatNoNodeSawPutsACommandInThePast` and `TestOpenBugAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop` are expected failures.
+**What remains.** The leader may have missed the fill's order, for example because it has restarted. If every machine was off during the step, [no fix exists](../commands-wait-for-evidence.md#what-no-rule-can-cure). Otherwise a store, a farm node or another member may have kept the time, and the leader does not ask them. That has not been tried. `TestLimitAStepThatNoNodeSawPutsACommandInThePast` and `TestLimitAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop` are expected failures.

@@ -51,3 +51,5 @@ A developer who had not written the arguments above looked for a way round each,
 **The corrected counter.** The argument holds too. One ID cannot have two final decisions in a fill, so any cure needs a new fill. The site could start one by itself, but only run control may do that today.
 
 **The 8 MiB.** A builder sets aside room for two of the largest events in each slot, and a judge for one in each chunk, so that no event waits for memory. Some bound is therefore needed, and a higher one only moves the limit, at a cost in memory on every farm node. The bound is also compiled into the feeders and readers that users have built. No higher one was tried.
+
+[A third reader](../checks/limits-and-excuses.md) agreed, so these three have left the known issues, and their tests pin them as limits.

@@ -57,8 +57,8 @@ func TestALeaderThatSawItsClockSetBackPlacesNoCommandInThePast(t *testing.T) {
 	}
 }
 
-func TestOpenBugAStepThatNoNodeSawPutsACommandInThePast(t *testing.T) {
-	openbug.Expect(t, maskAfterHiddenStep(t, false) > 0, "W11: a step back of all clocks is hidden by feeders that lag")
+func TestLimitAStepThatNoNodeSawPutsACommandInThePast(t *testing.T) {
+	openbug.Limit(t, maskAfterHiddenStep(t, false) > 0, "a step back of all clocks is hidden by feeders that lag")
 }
 
 func TestALeaderThatSawTheFillOrderedPlacesCommandsByItsOwnClock(t *testing.T) {
@@ -104,6 +104,6 @@ func TestALeaderThatHasKeptTheTimeStopsTheBoardsWithTheRun(t *testing.T) {
 	}
 }
 
-func TestOpenBugAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop(t *testing.T) {
-	openbug.Expect(t, boardsOutlastStop(t, false), "W11: after a step of the clocks and a reboot of every readout, the boards go on after a stop")
+func TestLimitAStepThatNoNodeSawLetsTheBoardsGoOnAfterAStop(t *testing.T) {
+	openbug.Limit(t, boardsOutlastStop(t, false), "after a step of the clocks and a reboot of every readout, the boards go on after a stop")
 }

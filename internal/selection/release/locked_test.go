@@ -17,6 +17,8 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/harness/openbug"
 )
 
 func TestAHeldCopyIsNeverReadFromItsDiskAgain(t *testing.T) {
@@ -48,6 +50,14 @@ func TestLockingLeavesAContainerMostOfItsMemory(t *testing.T) {
 	if got := usableMemory(func() (uint64, error) { return 8 << 20, nil }) / lockedPart; got > 1<<20 {
 		t.Errorf("%d bytes may be locked in a container of 8 MiB", got)
 	}
+}
+
+func TestOpenBugAReleaseThatDoesNotFitInMemoryIsUsedUnwatched(t *testing.T) {
+	folder := t.TempDir()
+	write(t, folder, "model", "") // only its listed size is looked at
+	c := &Copy{Folder: folder, Contents: Contents{{Path: "model", Bytes: usableMemory(memlimit.FromCgroup)}}}
+	held, others, err := c.mapFiles(t.Context())
+	openbug.Expect(t, err == nil && len(held)+len(others) == 0, "a release that needs over half of the memory is not refused, and a faulty disk can change it while it is in use")
 }
 
 func TestACopyKeepsItsListOfFilesWhileItsReleaseIsCompleted(t *testing.T) {
