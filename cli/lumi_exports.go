@@ -168,7 +168,7 @@ func (y *yieldSources) checkFiles(run ids.Run, stream string, exports []export.F
 	}
 	for _, f := range exports {
 		if len(f.Mismatched) > 0 {
-			return fmt.Errorf("the files of run %d, blocks %s, in %s are damaged or of another revision, so this live time does not fit their events; %s",
+			return fmt.Errorf("the files of run %d, blocks %s, in %s are there twice, or are damaged or of another revision, so this live time does not fit their events; %s",
 				run, archive.RangesText(f.Mismatched), dir, revisionAdvice(y.reader))
 		}
 		if missing := needed.Minus(f.Blocks); len(missing) > 0 {

@@ -96,10 +96,15 @@ func (j *job) owesProgress() bool {
 	return j.run.Drained || j.lacksBlocks() || j.stop == nil || !j.resumed
 }
 
-// yieldsTo reports whether an attempt is to make room for another job. It does if it only waits for stage two, which may
-// take days. It also does if it only waits for the hook, and the other job has something to copy.
+// idle reports whether an attempt only waits for stage two, which may take days.
+func (j *job) idle() bool {
+	return len(j.unlisted) == 0 && !j.hasWork() && (j.hook == nil || len(j.has.Current(j.run.Revisions).Minus(j.has.Announced)) == 0)
+}
+
+// yieldsTo reports whether an attempt is to make room for another job. It does if it is idle. It also does if it only waits
+// for the hook, which may hang, and the other job has something to copy.
 func (j *job) yieldsTo(other *job) bool {
-	return len(j.unlisted) == 0 && (!j.hasWork() || j.hook != nil && j.resumed && !j.lacksCopies() && other.lacksCopies())
+	return j.idle() || len(j.unlisted) == 0 && j.hook != nil && j.resumed && !j.lacksCopies() && other.lacksCopies()
 }
 
 func (j *job) trouble() error {

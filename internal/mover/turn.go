@@ -45,7 +45,8 @@ type turn struct {
 	waitingSince map[string]time.Time
 	// batchMoved is when the batch that is being freed last made progress, and freeingFailed is as in reclaimer.failingSince.
 	batchMoved, freeingFailed time.Time
-	longestWait               time.Duration
+	// longestWait is the longest of those waits that has ended, and lastWait the longest that was under way at the last look.
+	longestWait, lastWait time.Duration
 	// These wait for the next report.
 	spent          []nodeapi.SpentBlocks
 	freeingTrouble error
@@ -220,7 +221,8 @@ func (t *turn) schedule(url string, jobs []*job, now time.Time) {
 			continue
 		}
 		for len(running) >= runsAtOnce {
-			idle := slices.IndexFunc(running, func(other *job) bool { return other.yieldsTo(j) })
+			// The newest starts in any case, and comes back with each block. So it must not cut a hook's call short.
+			idle := slices.IndexFunc(running, func(other *job) bool { return other.idle() || j != newest && other.yieldsTo(j) })
 			if idle < 0 {
 				break
 			}
@@ -244,7 +246,10 @@ func (t *turn) stuckFor(now time.Time) (longest time.Duration) {
 	for _, since := range []time.Time{t.batchMoved, t.freeingFailed} {
 		longest = max(longest, now.Sub(cmp.Or(since, now)))
 	}
-	t.longestWait = max(t.longestWait, longest)
+	if longest < t.lastWait {
+		t.longestWait = max(t.longestWait, t.lastWait)
+	}
+	t.lastWait = longest
 	return longest
 }
 

@@ -86,3 +86,24 @@ func TestAMoverWatchesTheRulesOfItsBucketWhileItHasNothingToDo(t *testing.T) {
 		}
 	}
 }
+
+func TestAWaitThatIsUnderWayAddsNothingToAMoversPatience(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := inTurn(t)
+		m.patience = firstPatience
+		look := func(after time.Duration) {
+			time.Sleep(after)
+			m.turn.stuckFor(time.Now())
+			m.follow(t.Context(), nodeapi.MoverReport{}, nodeapi.MoverOrders{Turn: 1})
+		}
+		look(time.Hour)
+		m.turn.locked(func() { m.turn.batchMoved = time.Now() })
+		if look(20 * time.Second); m.patience != firstPatience {
+			t.Errorf("20 s into a hang, the patience is %v", m.patience)
+		}
+		m.turn.locked(func() { m.turn.batchMoved = time.Time{} })
+		if look(time.Second); m.patience != 40*time.Second {
+			t.Errorf("after a wait of 20 s has ended, the patience is %v", m.patience)
+		}
+	})
+}

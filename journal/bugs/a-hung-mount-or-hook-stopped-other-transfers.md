@@ -9,3 +9,8 @@
 **Tests.** `TestAFolderThatHangsDelaysAnotherOnlyOnce`, `TestHungHooksKeepNoOtherRunFromBeingCopied` and `TestAHungHookKeepsNoFlagFromItsOwnRun`.
 
 **Cost.** Calls of the hook can be interrupted and repeated while a backlog is copied. A second mount of the same folder is not recognised while it hangs.
+
+## What its tester found
+
+- **Runs pushed each other out, and killed a sound hook's calls.** With a hook of 5 s and three runs that awaited it, the live run's hook was begun 59 times in 40 s and never finished. An attempt whose hook has work is no longer idle, and the newest run, which starts in any case, pushes out only idle ones. `TestAnAttemptWhoseHookIsAtWorkYieldsOnlyToOneWithSomethingToCopy` holds the first rule, and the tester's script both.
+- **A hung mover kept an old turn far beyond 30 s.** This bug was old. Its patience was twice its longest wait, which included the wait under way. Only waits that have ended count now (`TestAWaitThatIsUnderWayAddsNothingToAMoversPatience`).

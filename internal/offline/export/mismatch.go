@@ -15,7 +15,8 @@ import (
 type Found struct {
 	Stream string
 	Format Format
-	// Blocks have a file. Mismatched is those of them whose file is damaged, or is not of the reader's revision.
+	// Blocks have a file. Mismatched is those of them whose file is damaged, or is not of the reader's revision, or that are
+	// in a joined file and in another too.
 	Blocks, Mismatched ids.Set
 }
 
@@ -54,6 +55,7 @@ func (e *exporter) find(ctx context.Context, run model.RunInfo) (Found, error) {
 		return found, err
 	}
 	recorded := map[uint64][]revision{} // by block
+	spans := map[uint64]ids.Range{}     // of a file that has the block
 	for i, f := range files {
 		if f.aside {
 			continue
@@ -64,6 +66,10 @@ func (e *exporter) find(ctx context.Context, run model.RunInfo) (Found, error) {
 		}
 		for n, revision := range revisions[i] {
 			block := f.blocks.First + uint64(n)
+			if other, twice := spans[block]; twice && other != f.blocks && e.Blocks.Has(block) {
+				found.Mismatched.Add(ids.One(block))
+			}
+			spans[block] = f.blocks
 			recorded[block] = append(recorded[block], revision)
 		}
 	}

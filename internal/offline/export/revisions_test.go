@@ -1,6 +1,8 @@
 package export_test
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -51,5 +53,26 @@ func TestABlockThatIsRevisedDuringAnExportIsWrittenAgain(t *testing.T) {
 	cfg.Progress = func(export.File) { revise() }
 	if result, err := export.Run(t.Context(), cfg); err != nil || !result.Outdated.Has(0) || len(result.Damaged) > 0 {
 		t.Errorf("%+v, %v", result, err)
+	}
+}
+
+func TestABlockThatIsInTwoFilesDoesNotPass(t *testing.T) {
+	c := archivetest.Example(t).Serve(t)
+	single, joined := config(t, c, export.Parquet), config(t, c, export.Parquet)
+	joined.FileBytes = 1 << 30
+	for _, cfg := range []export.Config{single, joined} {
+		if _, err := export.Run(t.Context(), cfg); err != nil {
+			t.Fatal(err)
+		}
+	}
+	files, _ := filepath.Glob(filepath.Join(joined.Dir, "*-blocks*.parquet"))
+	for _, file := range files {
+		if err := os.Rename(file, filepath.Join(single.Dir, filepath.Base(file))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	run, _ := c.Reader.Run(t.Context(), 0)
+	if found, err := export.Find(t.Context(), c.Reader, run, archive.AllBlocks, single.Dir); err != nil || len(found) != 1 || !found[0].Mismatched.Has(1) {
+		t.Errorf("with %v copied in, it finds %+v (%v)", files, found, err)
 	}
 }

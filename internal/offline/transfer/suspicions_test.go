@@ -133,3 +133,25 @@ func TestWrongBytesAreNotForgottenWhenTheMountGoesAway(t *testing.T) {
 		t.Errorf("no loss is confirmed: %v", err)
 	}
 }
+
+func TestWrongBytesInAnOnlyCopyNeedNoSecondLook(t *testing.T) {
+	r := newRig(t)
+	c := r.marked(r.config(false))
+	r.run(c)
+	folder, err := verify.Open(r.Context(), c.Config)
+	r.must(err)
+	suspected := folder.OnlyCopyLost(r.manifest().SettledFiles(), ids.Of(ids.One(1))).After(errors.New("another checksum"))
+	if loss, err := verify.Confirm(r.Context(), suspected, hungLock{t: t}); loss == nil {
+		t.Errorf("no loss is confirmed: %v", err)
+	}
+}
+
+type hungLock struct {
+	destination.Writer
+	t *testing.T
+}
+
+func (l hungLock) Held(context.Context) error {
+	l.t.Error("the loss waits for a look at the destination, which may hang")
+	return nil
+}

@@ -77,8 +77,11 @@ func feeding(was *menu.Menu, from streams, lines parcel.Set) []int {
 
 // weightOf is how many events a recorded one stands for. The others were dropped by prescales, or have only summaries.
 func weightOf(was *menu.Menu, v parcel.Verdict, level int, from streams) float64 {
-	if v.Fired.Empty() { // it is only in debug, which has no prescale
-		return 1
+	if v.Fired.Empty() { // it is only in debug
+		if !v.Failed.Minus(v.Passed).Empty() { // a failure in stage one keeps it whatever the prescales
+			return 1
+		}
+		return was.Weight(v.Passed, level)
 	}
 	weight := was.Weight(v.Passed, level)
 	if v.Summaries.Empty() || v.Reason == parcel.Debug && from.has(archive.DebugStream) { // debug has all its events whole

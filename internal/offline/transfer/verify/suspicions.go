@@ -26,7 +26,7 @@ var ErrCleared = errors.New("a file seemed to be lost, but is not")
 // since the successor may not read that file before it frees the next blocks.
 func Confirm(ctx context.Context, suspected *LossError, lock destination.Writer) (*LossError, error) {
 	f := suspected.seenIn
-	if f == nil {
+	if f == nil || suspected.misread && suspected.OnlyCopy { // no look could clear that, and the storage may hang next
 		return suspected, nil
 	} else if f.Life != nil {
 		ctx = f.Life
