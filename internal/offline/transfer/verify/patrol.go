@@ -108,8 +108,8 @@ func (f *Folder) inspectOnlyCopies(ctx context.Context, freed []manifest.Entry, 
 	return err
 }
 
-// reread reads as many files back as reads and bytes allow, and adds the blocks of those that have changed to gone.
-// misread is the failure of the last of those. It leaves it to its caller to look for files that are not there.
+// reread reads as many files back as reads and bytes allow, up to the first that has changed, whose block it adds
+// to gone. misread is that failure. It leaves it to its caller to look for files that are not there.
 func (f *Folder) reread(ctx context.Context, files []manifest.Entry, gone ids.Set, reads *int, bytes *allowance) (_ ids.Set, misread, _ error) {
 	for shuffle(files); len(files) > 0 && *reads > 0 && *bytes > 0; files, *reads = files[1:], *reads-1 {
 		*bytes -= allowance(files[0].Bytes)
@@ -124,7 +124,7 @@ func (f *Folder) reread(ctx context.Context, files []manifest.Entry, gone ids.Se
 		})
 		if f.Checked(); err != nil && len(gone) == 0 {
 			return nil, nil, fmt.Errorf("an earlier copy cannot be read back: %w", err)
-		} else if err != nil {
+		} else if err != nil || misread != nil { // the storage may hang next, and the loss must not wait for it
 			break
 		}
 	}
