@@ -1,4 +1,4 @@
-# The manual contradicted itself, and a stop repeated a line
+# The manual contradicted itself
 
 **Found by** the reader who listed the promises of `52283076`, who found 21 contradictions and three promises that had gone. A new user found nine sentences that misled.
 
@@ -19,6 +19,6 @@
 | `short-farm.yaml`, and fetching last through pauses | The two promises are back |
 | `menu check`, the tour's `menu try`, the cost of a histogram, repeated collisions and `--also-menus` | Each states the condition that the user had met |
 
-`run start` had stopped repeating a line while it waits, but the known issues still listed that. `run stop` printed the same refusal every 15 s while stores were away, and now gives each reason once.
+`run start` had stopped repeating a line while it waits, but the known issues still listed that. By reading, `run stop` prints the same refusal every 15 s while stores are away. That is not fixed, and is in the known issues.
 
-**Test.** `TestAStopThatWaitsDoesNotRepeatItsReason`. No test compares prose. **Cost.** None.
+**Test.** No test compares prose. **Cost.** None.
