@@ -9,11 +9,13 @@ import (
 	"strings"
 	"testing"
 
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/userapi"
 	"valmont.example/kestrel/internal/selection/menu"
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/signalsums"
+	"valmont.example/kestrel/internal/util/telemetry"
 )
 
 func TestARunRecordsTheSignalFilesThatItStartsWith(t *testing.T) {
@@ -33,4 +35,21 @@ func TestARunRecordsTheSignalFilesThatItStartsWith(t *testing.T) {
 	if sums := signalsums.In(recorded); !slices.Equal(sums, []string{fmt.Sprintf("%x", sha256.Sum256(text))}) {
 		t.Errorf("the run records the checksums %v in\n%s", sums, recorded)
 	}
+}
+
+func TestOpenBugAFillStartsWithASignalFileThatNoBoardCanPlay(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "muons.csv")
+	if err := os.WriteFile(path, []byte("no particles"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	sc := scenario.Default()
+	sc.Signal = []string{path}
+	c := newCluster(t, func(s *site.Site) { s.ScenarioText = sc.Text() })
+	for _, role := range site.Roles {
+		c.beat(role, telemetry.Snapshot{})
+	}
+	none := must(c.operator.PutMenu(t.Context(), "none", menu.None))
+	defer c.nodesListen()()
+	_, err := c.operator.StartRun(t.Context(), userapi.StartRun{Menu: none.Version})
+	openbug.Expect(t, err == nil, "nobody checks before a start that the boards can play the signal files")
 }

@@ -10,7 +10,7 @@
 
 - The first plan had control ignore losses from earlier turns. But a successor checks only sizes, so an altered file that the ousted mover had read would have gone unreported. `Confirm` rests on the manifest and not on the turn, so it outlasts the turn, and control still takes its verdict from any mover.
 - The first version read every file again, and cleared it if it read well. An existing test, with a sector that fails once, showed that this would have excused failing storage. Only absence now gets a second look.
-- A suspicion could have waited for as long as its destination was down. It stands after 15 s instead, so that no outage can hide a loss.
+- A suspicion could have waited for as long as its destination was down. It stands after 15 s instead, unless the look itself hangs.
 
 **Tests.** `TestOnlyEvidenceClearsASuspicion`, `TestAMoverReportsAMissingFileButNoMissingMount`, `TestAMoverWritesNothingToABareMountPoint`, `TestAFileThatWasOnceMisreadIsNotClearedByReadingWell`, `TestAListedTableIsMadeAgainOnlyForAnotherRecipe` and `TestASuspicionPausesFreeingEvenOfABatchThatHasBeenChecked`. `TestMovers` now fails on any loss at a destination that was not harmed, which seed 94 did with `Confirm` taken out. Its movers still make no tables, and a paused one still touches its files, so only the scripts show those cases whole.
 
@@ -20,4 +20,4 @@
 
 The fix had a regression. If the mount went away just after wrong bytes had been read from an only copy, the suspicion was dropped, and up to 273 more blocks were freed there once it was back. A bare mount point explains only a missing file, so a misreading now stands. `TestWrongBytesAreNotForgottenWhenTheMountGoesAway` shows it. A file that is truly missing while the mount is away too is found by the next pass.
 
-A mount that hung after the wrong bytes kept the loss from being reported at all, and a successor freed 655 blocks. Wrong bytes in an only copy now count at once, with no second look (`TestWrongBytesInAnOnlyCopyNeedNoSecondLook`). That was not enough, since the check went on to read its other files. It now stops at the first misreading, which only the tester's script shows. A second look at any other file can still hang with its mount. The successor then finds that file only by its own checks.
+A mount that hung after the wrong bytes kept the loss from being reported at all, and a successor freed 655 blocks. That bug was old. Wrong bytes in an only copy now count at once, with no second look (`TestWrongBytesInAnOnlyCopyNeedNoSecondLook`). That was not enough, since the check went on to read its other files. It now stops at the first misreading, which only the tester's script shows. A second look at any other file can still hang with its mount. The successor then finds that file only by its own checks.
