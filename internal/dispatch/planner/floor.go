@@ -15,7 +15,8 @@ import (
 const (
 	// The floor rises once unfinished events take more than floorRisesAbove, and falls while they take less than floorFallsBelow.
 	floorRisesAbove, floorFallsBelow = 0.65, 0.5
-	// A memory that a noisy board has shortened leaves less time to act, so its mark is lower, down to lowestMark.
+	// A memory that a noisy board has shortened leaves less time to act, so its mark is lower, down to lowestMark. That holds only
+	// while the backlog grows, or once the floor has had to rise. A steady backlog is the site's latency, which no level lessens.
 	lowestMark = 0.3
 	// An outage may leave more than the mark behind. The floor then rises only if the backlog grows by regrowth.
 	regrowth = 0.08
@@ -98,7 +99,10 @@ func (f *floor) fillsUp(t timing.Timing, elapsed time.Duration, g gauges, moving
 	if g.spillEnds { // what the backlog gains in the next half of Timing.Buffer will stay in memory
 		taken += 2 * max(g.unfinished-f.earlier, 0) / g.room
 	}
-	mark := min(max(giveUpAbove-g.rate*t.Park.Seconds()/g.room, lowestMark), floorRisesAbove)
+	mark := floorRisesAbove
+	if f.rises > 0 || f.fallsBehind(t) {
+		mark = min(max(giveUpAbove-g.rate*t.Park.Seconds()/g.room, lowestMark), mark)
+	}
 	return taken > max(mark, f.least+regrowth)
 }
 

@@ -89,3 +89,17 @@ func TestASpillThatEndsRaisesTheFloorOnlyUnderASteepShortage(t *testing.T) {
 		}
 	}
 }
+
+// Slow syncs keep a quarter of a second unfinished. That is nearly half of the ring that a noisy board leaves, but no level would lessen it.
+func TestASteadyBacklogInAShortRingDoesNotRaiseTheFloor(t *testing.T) {
+	b := newFloorBench()
+	for _, room := range []float64{2000, 510} {
+		b.g.room = room
+		for range 20 {
+			b.run(100*time.Millisecond, 290/room, true)
+			if b.run(tickEvery, 190/room, true); b.rises > 0 {
+				t.Fatalf("with room for %v events, the floor rose at %v", room, b.now)
+			}
+		}
+	}
+}

@@ -115,13 +115,13 @@ func (m *machines) startFrom(start parcel.Set) {
 }
 
 // note takes a result. Only whole events ask the same of every machine: in two steps, a builder with a narrow port waits
-// longest for the one that has the first boards.
+// longest for one that has the first boards, so that wait is no evidence against it.
 func (m *machines) note(r wire.Result, whole bool) {
 	if r.Slowest < len(m.of) {
 		on := &m.all[m.of[r.Slowest]]
 		m.repeats = smooth(m.repeats, ratio(on.waited+on.fresh, m.waited))
 		on.fresh, m.waited = on.fresh+r.Waited.Seconds(), m.waited+r.Waited.Seconds()
-		if whole && len(m.all) <= fewMachines && r.Waited > timing.LagAfter {
+		if (whole || on.start == 0) && len(m.all) <= fewMachines && r.Waited > timing.LagAfter {
 			for i := range m.all {
 				m.all[i].blamed *= 1 - 1.0/blameMemory
 			}
@@ -143,7 +143,7 @@ func (m *machines) singledOut(machine int) bool {
 	if m.all[machine].sending > 0 && all-own < 1 { // its links show it before attempts have ended
 		return true
 	}
-	return own > 2*(all-own)/float64(len(m.all)-1)+blameMemory/8
+	return own > 3*(all-own)/float64(len(m.all)-1)+blameMemory/8
 }
 
 // chance is the part of an attempt's wait that is no queue. Among hundreds of links some packet is always late, but each
