@@ -11,9 +11,6 @@ import (
 // mostNeed bounds a load, which is infinite for a resource that delivers nothing.
 const mostNeed = model.MostNeed
 
-// A farm whose load is under ampleFarmBelow cannot be the cause of long waits for a readout.
-const ampleFarmBelow = 0.5
-
 // farmSpeed is the mean of the whole events a second that the farm could carry, while it is at its limit.
 //
 // The ladder needs the speed of the builders that are present at this moment. On a struggling farm that swings widely, as
@@ -52,7 +49,7 @@ func (pl *Planner) farmLoad() float64 {
 }
 
 // readoutLoad is the share of the slowest readout machine that the beam needs with nothing shed. It names that machine's
-// readouts only on their own evidence, or if the farm has ample room. Otherwise, waits that a short farm explains are no sign that a readout is short.
+// readouts only on their own evidence. Without any, waits that a short farm explains are no sign that a readout is short.
 func (pl *Planner) readoutLoad() (names []string, load float64) {
 	c, beam := &pl.capacity, wholeEvent.times(pl.rate)
 	slowest := c.slowestReadout().machine
@@ -65,7 +62,7 @@ func (pl *Planner) readoutLoad() (names []string, load float64) {
 	switch m := &pl.memory; {
 	case m.busy > load && c.machines.all[c.machines.of[m.busiest]].dedicated:
 		return c.machines.namesOf(m.busiest), m.busy
-	case c.machines.singledOut(slowest), c.machines.all[slowest].saturated(), load >= 1 && pl.farmLoad() < ampleFarmBelow:
+	case c.machines.singledOut(slowest), c.machines.all[slowest].saturated():
 		return c.machines.all[slowest].names, load
 	case pl.farmLoad() >= 1:
 		return nil, min(load, 0.99)

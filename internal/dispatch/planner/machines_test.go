@@ -38,22 +38,18 @@ func TestAMachineWithNoFirstBoardsIsSingledOutInTwoSteps(t *testing.T) {
 	}
 }
 
-// firstMachineNamed reports whether the machine with the first boards is named, if it sends a quarter of the beam under early prescales.
-func firstMachineNamed(farmLoad float64) bool {
+// Under early prescales, the machine with the first boards sends a quarter of the beam. Narrow ports at the farm cause the same waits.
+func TestOpenBugTheMachineWithTheFirstBoardsIsNotNamedUnderEarlyPrescales(t *testing.T) {
 	pl := forReadouts(6)
-	pl.rate, pl.farmSpeed.eventsPerS, pl.capacity.machines.all[0].start = 1000, 1000/farmLoad, 1
-	pl.capacity.limits = []limit{{resource: resource{model.ReadoutResource, 0}, perS: 250}}
-	names, _ := pl.readoutLoad()
-	return len(names) > 0
-}
-
-func TestAShortMachineIsNamedIfTheFarmCannotExplainItsWaits(t *testing.T) {
-	if !firstMachineNamed(0.1) {
-		t.Error("it is not named, although the farm has ample room")
+	c := &pl.capacity
+	pl.rate, pl.farmSpeed.eventsPerS, c.machines.all[0].start = 1000, 10_000, 1
+	c.limits = []limit{{resource: resource{model.ReadoutResource, 0}, perS: 250}}
+	for range blameMemory {
+		c.note(time.Second, &Attempt{Slice: Slice{step: step{early: true}}}, wire.Result{Waited: 200 * time.Millisecond}, wholeEvent)
 	}
-}
-
-// The farm's limit outlives its shortage by some seconds, and the waits for this machine look the same in both cases.
-func TestOpenBugTheFirstMachineIsNotNamedWhileTheFarmSeemsShort(t *testing.T) {
-	openbug.Expect(t, !firstMachineNamed(4), "a narrow port of the readout with the first boards is blamed on a farm that has just recovered")
+	names, load := pl.readoutLoad()
+	if load <= 1 {
+		t.Fatalf("the readouts' load is %v", load)
+	}
+	openbug.Expect(t, len(names) == 0, "a readout with the first boards is not named if its port narrows under early prescales")
 }
