@@ -4,7 +4,7 @@
 
 A readout spills only merged events. While one of its feeders lagged, the others' packets waited in memory, and once they had half of it the readout went on without the late one. So a stall of over about a second lost that feeder's fragments, although it still had them and the spill was empty.
 
-An [earlier design](bugs/three-losses-that-remain.md#a-feeder-that-lags-too-far-loses-its-fragments) was never built, because it called for a second kind of spill file that is synced and recovered. That is not needed. A packet that has waited so long belongs to an event that would have been incomplete anyway, so a restart that loses it loses nothing more.
+An [earlier design](bugs/three-losses-that-remain.md#a-feeder-that-lags-too-far-loses-its-fragments) was never built, because it called for a second kind of spill file that is synced and recovered. That is not needed. A packet that has waited so long belongs to an event that would have been incomplete anyway, so we thought that a restart which loses it loses nothing more. [That was not quite so](bugs/four-faults-of-setting-packets-aside.md).
 
 ## Options
 
@@ -17,7 +17,7 @@ An [earlier design](bugs/three-losses-that-remain.md#a-feeder-that-lags-too-far-
 
 ## The rule
 
-When a lane's oldest packet holds up 45% of its ring, the packets down to 35% are copied to one file. The lane and the buffer use the mapped copy like any other memory, and the file goes with its last user. A TCP feeder is told that those packets are taken. The copies share the spill's room with the shelf.
+When a lane's oldest packet holds up 45% of its ring, the packets down to 35% are copied to one file. The lane and the buffer use the mapped copy like any other memory, and the file goes with its last user. A TCP feeder's packets also go by their age, as shares of `readout_buffer`, and it is told that they are taken. The copies share the spill's room with the shelf.
 
 Nothing else about the wait has changed. If the disk is full, slow or broken, the memory fills as before and the readout goes on. It also goes on after 30 s, or when the other readouts are pressed.
 

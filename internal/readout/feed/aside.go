@@ -1,27 +1,24 @@
 package feed
 
 import (
-	"bufio"
-	"errors"
 	"log/slog"
 	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
 const (
-	// maxAsideFiles keeps the process well within the kernel's limit on mappings. Each file has about a tenth of a ring.
+	// maxAsideFiles keeps the process well within the kernel's limit on mappings. Each file has up to about a tenth of a ring.
 	maxAsideFiles = 4096
 	// asideAgainAfter is the pause after the disk has failed.
 	asideAgainAfter = 5 * time.Second
 )
 
 // setAside copies to disk the packets that wait for a lagging feeder (see merge.Aside). It returns at once, since the disk
-// may hang. The files have no names and are never synced: without them, their events would be incomplete in any case.
+// may hang. The files have no names and are never synced, so a restart loses them (README.md, known issues).
 func (s *Server) setAside() {
 	if !s.settingAside.CompareAndSwap(false, true) {
 		return
@@ -80,13 +77,10 @@ func mapCopy(dir string, due *merge.Aside) ([]byte, error) {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }() // the mapping stays
-	out := bufio.NewWriterSize(file, 64<<10)
-	write := func() {
-		for _, data := range due.Data {
-			_, _ = out.Write(data) // Flush reports a failure
-		}
+	if err := os.Remove(file.Name()); err != nil {
+		return nil, err
 	}
-	if err := errors.Join(os.Remove(file.Name()), ring.Guard(write), out.Flush()); err != nil {
+	if _, err := file.Write(due.Data); err != nil {
 		return nil, err
 	}
 	return unix.Mmap(int(file.Fd()), 0, int(due.Bytes), unix.PROT_READ, unix.MAP_SHARED)

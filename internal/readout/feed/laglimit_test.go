@@ -1,12 +1,19 @@
 package feed
 
 import (
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/openbug"
+	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/proto/wire"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
@@ -179,4 +186,113 @@ func TestNoRoomIsTakenForAFeederThatTheSiteWouldMask(t *testing.T) {
 		}
 		p.wantHead(20 * lagStepEvents)
 	})
+}
+
+func TestACopyThatHangsHoldsUpNoRing(t *testing.T) {
+	for _, overTCP := range []bool{false, true} {
+		withSpill(t, 1<<24, func(p *piped) {
+			p.server.settingAside.Store(true) // the test is the disk
+			prompt := p.promptFeeder(overTCP)
+			p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0))
+			var hung *merge.Aside
+			var built uint64
+			for step := range uint64(100) {
+				p.runFor(laggingStep)
+				if prompt(step); hung == nil {
+					hung = p.server.dueAside()
+				}
+				p.runFor(0)
+				head, _ := p.Head()
+				if got := p.boardsIn(built, head.NextID); uint64(strings.Count(got, "4")) != head.NextID-built {
+					p.Fatalf("the events from %d on have the boards %v", built, got)
+				}
+				built = head.NextID
+				p.Release(ids.Of(ids.Range{End: built}))
+			}
+			p.wantHead(100 * lagStepEvents)
+			hung.Done(make([]byte, hung.Bytes), func() {})
+		})
+	}
+}
+
+// Its own ring lasts only a little longer than the buffer's time, however little of the readout's memory it takes.
+func TestALightFeedersPacketsAreSetAsideByTheirAge(t *testing.T) {
+	withSpill(t, 1<<24, func(p *piped) {
+		prompt, lagging := p.connect(hello2(4, 1, 0, 1), mark2(3, 0, 0)), p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0))
+		const steps = 100
+		for id := range uint64(steps) {
+			p.runFor(laggingStep)
+			prompt.send(p.packet(id, id+1, 4), mark2(3, int64(id+1)*int64(laggingStep), id+1))
+			p.runFor(0)
+			at := slices.IndexFunc(p.server.attached, func(f *session) bool { return f.hello.FirstBoard == 4 })
+			if held := time.Duration(id+1-p.server.attached[at].streams[0].Status().TakenID) * laggingStep; held > p.Depth()*3/4 {
+				p.Fatalf("the prompt feeder must keep %v of beam", held)
+			}
+		}
+		lagging.send(p.packet(0, steps, 5), mark2(3, steps*int64(laggingStep), steps))
+		p.wantHead(steps)
+		p.wantWhole(0, steps)
+	})
+}
+
+func TestAMaskEndsTheWaitForALaggingFeeder(t *testing.T) {
+	withSpill(t, 1<<24, func(p *piped) {
+		var masks atomic.Pointer[[]model.MaskChange]
+		masks.Store(new([]model.MaskChange))
+		p.server.MasksOf = func(ids.Fill) []model.MaskChange { return *masks.Load() }
+		prompt := p.promptFeeder(false)
+		p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0))
+		for step := range uint64(60) {
+			if p.runFor(laggingStep); step == 50 {
+				masks.Store(&[]model.MaskChange{{FromID: 55 * lagStepEvents, Boards: parcel.SetOf(5)}})
+			}
+			prompt(step)
+			head, _ := p.Head()
+			p.Release(ids.Of(ids.Range{End: head.NextID}))
+		}
+		p.wantHead(60 * lagStepEvents)
+	})
+}
+
+// The last process had set the first 3,000 events aside, so the ring begins after them. The lagging feeder is still paused.
+func TestEventsThatWereSetAsideAreNoDeadTimeAfterARestart(t *testing.T) {
+	withSpill(t, 1<<24, func(p *piped) {
+		p.runFor(time.Second)
+		p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics})
+		p.stopAt(0)
+		for range 10 {
+			p.server.Heed(merge.Regard{Reached: true})
+			p.runFor(laggingStep)
+		}
+		prompt := p.promptFeeder(false)
+		for step := range uint64(12) {
+			prompt(50 + step)
+		}
+		for step := range uint64(20) {
+			p.server.Heed(merge.Regard{Reached: true})
+			p.runFor(laggingStep)
+			prompt(62 + step)
+		}
+		if head, _ := p.Head(); head.NextID < 50*lagStepEvents || p.Refusal(ids.One(10)).Answer == wire.GivenUp {
+			t.Fatalf("the head is %+v, and the events are refused with %+v", head, p.Refusal(ids.One(10)))
+		}
+	})
+}
+
+func TestOpenBugARestartLosesThePacketsThatAreSetAside(t *testing.T) {
+	var lost bool
+	withSpill(t, 1<<24, func(p *piped) {
+		p.server.Dir = p.TempDir()
+		prompt := p.promptFeeder(false)
+		p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0))
+		for step := range uint64(50) {
+			p.runFor(laggingStep)
+			prompt(step)
+		}
+		p.runFor(laggingStep)
+		files, err := os.ReadDir(p.server.Dir)
+		must(t, err)
+		lost = p.server.asideFiles.Load() > 0 && len(files) == 0
+	})
+	openbug.Expect(t, lost, "packets that are set aside have left their ring, and no later process can find their files")
 }

@@ -6,54 +6,77 @@ package merge
 
 import (
 	"slices"
+	"sort"
 
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
-// Once a lane's oldest packet holds up asideAbove of its ring, those that hold up over asideDownTo are set aside. The
+// Once a lane's oldest packet holds up asideAbove of a ring, those that hold up over asideDownTo are set aside. The
 // first is a little less than the share at which a lane is ahead.
 const asideAbove, asideDownTo = 0.45, 0.35
 
-// Aside is some packets of one lane, which are to be copied to disk.
+// mostAsideBytes ends an Aside, which takes that much memory until it is on disk.
+const mostAsideBytes = 32 << 20
+
+// Aside is some packets of one lane, which are to be copied to disk. It pins none of them, since the disk may hang.
 type Aside struct {
-	// Data has each packet's bytes. They stay in place until Done.
-	Data [][]byte
+	// Data is a copy of the packets' bytes, end to end.
+	Data []byte
 	// Bytes is their length together.
 	Bytes int64
 
 	fill    *Fill
 	lane    *lane
 	packets []*eventindex.Batch
-	pinned  []eventindex.Part
+	parts   []eventindex.Part
 }
 
 // DueAside returns the next packets to set aside, of at most room bytes, or nil. The caller must call it at each tick for as
 // long as it is ready to copy some, and must pass each Aside to Done.
 func (f *Fill) DueAside(room int64) *Aside {
+	a := f.pinDue(room)
+	if a == nil {
+		return nil
+	}
+	defer (&eventindex.Batch{Parts: a.parts}).Unpin()
+	a.Data = make([]byte, 0, a.Bytes)
+	err := ring.Guard(func() {
+		for _, part := range a.parts {
+			a.Data = append(a.Data, part.Data...)
+		}
+	})
+	if err != nil { // the ring has shrunk, and the feed's sweep refuses it
+		a.Done(nil, nil)
+		return nil
+	}
+	return a
+}
+
+func (f *Fill) pinDue(room int64) *Aside {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, l := range f.merger.lanes {
 		waiting := l.inMemory()
-		if len(waiting) == 0 || !f.maySetAside(l) || l.fill(waiting[0]) <= asideAbove {
+		if len(waiting) == 0 || !f.maySetAside(l) || f.holdsUp(l, waiting[0]) <= asideAbove {
 			continue
 		}
 		a := &Aside{fill: f, lane: l}
 		for _, p := range waiting {
 			part := p.Parts[0]
-			if p.End > l.last.id || l.fill(p) <= asideDownTo || part.Lease.IsCopy() {
+			if p.End > l.last.id || f.holdsUp(l, p) <= asideDownTo || part.Lease.IsCopy() || a.Bytes >= mostAsideBytes {
 				break
 			}
-			a.packets, a.pinned = append(a.packets, p), append(a.pinned, part)
-			a.Data, a.Bytes = append(a.Data, part.Data), a.Bytes+int64(len(part.Data))
+			a.packets, a.parts, a.Bytes = append(a.packets, p), append(a.parts, part), a.Bytes+int64(len(part.Data))
 		}
 		if a.Bytes > room {
 			f.asideUntil = 0
 			return nil
 		}
 		if a.Bytes > 0 {
-			for _, part := range a.pinned {
+			for _, part := range a.parts {
 				part.Lease.Pin()
 			}
 			f.asideUntil = f.now + f.merger.patience/2
@@ -63,23 +86,40 @@ func (f *Fill) DueAside(room int64) *Aside {
 	return nil
 }
 
-// Done takes the copy of all Data, end to end, or nil if none could be made. It calls release, which must not block, once
+// holdsUp is the share of a ring that a waiting packet holds up. A feeder on TCP also keeps the packet in a ring of its own,
+// which need last only for the buffer's time.
+func (f *Fill) holdsUp(l *lane, p *eventindex.Batch) float64 {
+	at := sort.Search(len(l.marks), func(i int) bool { return l.marks[i].id >= p.End })
+	if at == len(l.marks) || !l.overTCP() {
+		return l.fill(p)
+	}
+	return max(l.fill(p), float64(f.now-l.marks[at].arrived)/float64(f.Buffer.Depth()))
+}
+
+// Done takes a copy of Data that is on disk, or nil if none could be made. It calls release, which must not block, once
 // nothing uses the copy.
 func (a *Aside) Done(copied []byte, release func()) {
 	f, l := a.fill, a.lane
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	defer (&eventindex.Batch{Parts: a.pinned}).Unpin()
 	if copied == nil {
 		f.asideUntil = 0
 		return
 	}
-	lease := a.pinned[0].Lease.ForCopy(release)
+	waits := func(p *eventindex.Batch) bool { // otherwise the head has passed it meanwhile
+		at := l.after(p.First)
+		return at < len(l.packets) && l.packets[at] == p
+	}
+	first := slices.IndexFunc(a.packets, waits)
+	if first < 0 {
+		release()
+		return
+	}
+	lease := a.packets[first].Parts[0].Lease.ForCopy(release)
 	defer lease.Unpin()
 	for i, p := range a.packets {
-		data := copied[:len(a.Data[i])]
-		copied = copied[len(data):]
-		if at := l.after(p.First); at < len(l.packets) && l.packets[at] == p { // otherwise the head has passed it meanwhile
+		data := copied[:len(a.parts[i].Data)]
+		if copied = copied[len(data):]; waits(p) {
 			lease.Pin()
 			l.held -= inboxBytes(p)
 			offsets := slices.Clone(p.Parts[0].Offsets) // a ring's reader takes them back with the lease
@@ -96,13 +136,17 @@ func (a *Aside) Done(copied []byte, release func()) {
 }
 
 // maySetAside reports whether a lane waits for a feeder that lags, and cannot simply be held back. A feeder that has gone
-// does not lag, and nor is one waited for whose boards the site would rather mask.
+// does not lag, and nor is one waited for whose boards the site would rather mask. The head cannot reach a new mask while it
+// waits, but that mask covers the waiting events too.
 func (f *Fill) maySetAside(l *lane) bool {
 	if len(l.marks) == 0 || l.masked || l.early || f.reachedStop(l) || l.overTCP() && l.marks[0].backlog && l.last.backlog {
 		return false
 	}
 	return slices.ContainsFunc(f.merger.lanes, func(other *lane) bool {
 		lags := other.feeder != nil && len(other.marks) == 0 && !other.late && !other.masked && (other.last == nil || !other.last.end)
+		if masks := f.merger.masks; len(masks) > 0 && other.maskedBy(masks[len(masks)-1]) {
+			return false
+		}
 		return lags && !f.feed.config.AutoMasked.Covers(ids.Range{First: uint64(other.FirstBoard), End: uint64(other.FirstBoard) + uint64(other.Boards)})
 	})
 }
