@@ -44,6 +44,9 @@ type duty struct {
 	mu       sync.Mutex
 	follower *follower.Follower
 	edit     uint64 // of state
+	// tried is the last edit whose write has returned, and awaited the last that awaitSave has waited for.
+	tried, awaited uint64
+	wrote          chan struct{} // is closed and replaced as a write returns
 }
 
 func newDuty(env node.Env, buffers Buffers) *duty {
@@ -51,7 +54,7 @@ func newDuty(env node.Env, buffers Buffers) *duty {
 	if err != nil {
 		env.Log.Error("taking the orders from control or the dispatcher", "error", err)
 	}
-	d := &duty{Env: env, buffers: buffers, saveDue: pace.NewWakeUp(), takeDue: pace.NewWakeUp()}
+	d := &duty{Env: env, buffers: buffers, saveDue: pace.NewWakeUp(), takeDue: pace.NewWakeUp(), wrote: make(chan struct{})}
 	d.uncalled, d.unsaved = d.Metrics.Gauge("uncalled_s"), d.Metrics.Gauge("state_unsaved")
 	d.refused, d.knowsNoFill = d.Metrics.Gauge("orders_refused"), d.Metrics.Gauge("knows_no_run")
 	d.heldUp = d.Metrics.Gauge("held_up")
@@ -147,14 +150,41 @@ func (d *duty) save(ctx context.Context) {
 		if !failing {
 			pace.System.Wait(ctx, savePause(&state, d.state.Load(), len(d.Site.Of(site.Readout))), d.saveDue)
 		}
-		d.act(func(f *follower.Follower, now time.Time) { state = f.Saving(now) })
+		var edit uint64
+		d.act(func(f *follower.Follower, now time.Time) { state, edit = f.Saving(now), d.edit })
 		err := saveState(d.Dir, state)
-		d.act(func(f *follower.Follower, _ time.Time) { f.Saved(state, err) })
+		d.act(func(f *follower.Follower, _ time.Time) {
+			f.Saved(state, err)
+			close(d.wrote)
+			d.tried, d.wrote = edit, make(chan struct{})
+		})
 		if err != nil && !failing {
 			d.Log.Error("cannot write the state file: after a restart, this readout would learn of newer orders only from control or a dispatcher", "error", err)
 		}
 		if failing = err != nil; failing && pace.Sleep(ctx, saveAgainAfter) {
 			d.saveDue.Ask()
+		}
+	}
+}
+
+// awaitSave returns once the present state has been written. Marks wait meanwhile, so it gives a slow disk only a quarter
+// of the buffer's time, and a disk that is still behind from the last wait, or that fails, none.
+func (d *duty) awaitSave() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.tried < d.awaited || d.follower.Health(time.Now()).Unsaved {
+		return
+	}
+	d.awaited = d.edit
+	timeout := time.NewTimer(d.Site.ReadoutBuffer / 4)
+	defer timeout.Stop()
+	for edit, late := d.edit, false; d.tried < edit && !late; d.mu.Lock() {
+		wrote := d.wrote
+		d.mu.Unlock()
+		select {
+		case <-wrote:
+		case <-timeout.C:
+			late = true
 		}
 	}
 }

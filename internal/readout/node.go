@@ -49,7 +49,7 @@ func Run(ctx context.Context, env node.Env) error {
 	r.intake.boards.Barred = r.duty.barred
 	r.intake.boards.BeamTime = r.duty.beamTime
 	r.intake.boards.Resumable, r.intake.boards.Resume = r.duty.resumable, r.duty.resume
-	r.intake.boards.NoteOutage = r.duty.noteOutage
+	r.intake.boards.NoteOutage, r.intake.boards.SaveOutages = r.duty.noteOutage, r.duty.awaitSave
 	r.intake.boards.MasksOf = func(fill ids.Fill) []model.MaskChange {
 		return r.duty.state.Load().MasksOf(fill)
 	}

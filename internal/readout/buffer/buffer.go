@@ -184,6 +184,13 @@ func (buf *Buffer) Recalled() uint64 {
 	return buf.index.Recalled().NextID
 }
 
+// RecalledNs is the beam time of that mark.
+func (buf *Buffer) RecalledNs() int64 {
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	return buf.index.Recalled().BeamNs
+}
+
 // Head returns the newest mark, and a channel that closes at the next one, or
 // when the run ends or the buffer is closed.
 func (buf *Buffer) Head() (Head, <-chan struct{}) {

@@ -2,12 +2,16 @@ package feed
 
 import (
 	"cmp"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
 	"valmont.example/kestrel/event"
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/readout/buffer"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 func TestAnOutageIsNotedAlthoughItLostNoID(t *testing.T) {
@@ -63,6 +67,48 @@ func TestAnOutageIsNotedAlthoughItLostNoID(t *testing.T) {
 			p.runFor(time.Second)
 			if head, _ := p.Head(); head.BeamNs != backNs || len(noted) > 0 != c.outage {
 				t.Errorf("if %s, the head is %+v, with %d outages", name, head, len(noted))
+			}
+		})
+	}
+}
+
+func TestAnOutageIsSavedBeforeItsBlockCanBeGood(t *testing.T) {
+	withPiped(t, func(p *piped) {
+		var savedAt []int64
+		p.server.SaveOutages = func() { savedAt = append(savedAt, p.Newest().BeamNs) }
+		p.connect(hello2(0, 0, 0, 1), mark2(3, 0, 0), p.packet(0, 2, 4, 5), mark2(3, 10, 2))
+		const hour = int64(time.Hour) // a block
+		p.runFor(time.Second)
+		p.SetClock(4 * time.Hour)
+		p.connect(hello2(0, 0, 0, 1), board.Encode(board.KindJoined, board.Mark{BeamNs: 3*hour + hour/2, Fill: 3}),
+			mark2(3, hour, 2), mark2(3, 2*hour, 2), mark2(3, 3*hour, 2), mark2(3, 3*hour+hour/2, 2), mark2(3, 3*hour+hour/2+10, 3), mark2(3, 3*hour+hour/2+20, 4))
+		p.runFor(time.Second)
+		if p.wantHead(4); !slices.Equal(savedAt, []int64{10, 3*hour + hour/2}) { // the empty blocks in between need not wait for the disk
+			t.Errorf("the outages were saved with the head at %v", savedAt)
+		}
+	})
+}
+
+// The readout was killed before it had noted the outage. Its journal lacks the last events before that, which have results.
+func TestAnOutageJustAfterTheJournalsLastMarkIsNoted(t *testing.T) {
+	const backNs = int64(3 * time.Second)
+	for savedNs, outage := range map[int64]bool{10: true, backNs: false} {
+		withPiped(t, func(p *piped) {
+			config := buffer.Config{Disk: disktest.New(), Fill: 3, Start: p.fill.Start, Block: p.fill.Block, Depth: 2 * time.Second}
+			earlier, err := buffer.Open(config)
+			must(t, err)
+			must(t, errors.Join(earlier.Mark(0, 0, nil, nil), earlier.Mark(savedNs, 2, nil, nil), earlier.Close(), p.Close()))
+			p.Buffer, err = buffer.Open(config)
+			must(t, err)
+			noted := false
+			p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics, NoteOutage: func(_ ids.Fill, _ uint64, lostIDs bool) { noted = !lostIDs }})
+			p.stopAt(0)
+			p.runFor(time.Duration(backNs))
+			end := map[bool]uint64{true: 9, false: 2}[outage]
+			p.Release(ids.Of(ids.Range{End: end}))
+			p.connect(hello2(0, 0, 0, 1), board.Encode(board.KindJoined, board.Mark{BeamNs: backNs, Fill: 3}), mark2(3, backNs, end))
+			if p.runFor(time.Second); p.Newest().BeamNs != backNs || noted != outage {
+				t.Errorf("from a journal that ends at %d ns, the head is %+v, and an outage is noted: %v", savedNs, p.Newest(), noted)
 			}
 		})
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	// Finished reports whether nothing of a fill will be asked for again, and the ID below which the readout is known to have
 	// taken it. It may be nil.
 	Finished func(fill ids.Fill) (end uint64, finished bool)
+	// SaveOutages is as in merge.Config.
+	SaveOutages func()
 	// These are as in merge.Readout. They may be nil.
 	NoteOutage        func(fill ids.Fill, block uint64, lostIDs bool)
 	Barred            func(fill ids.Fill) bool
@@ -93,7 +95,9 @@ type Server struct {
 // NewServer returns a server with no run.
 func NewServer(c Config) *Server {
 	s := &Server{Config: c, changed: make(chan struct{}), populated: make(chan struct{})}
-	s.feed = merge.New(merge.Config{FirstBoard: c.FirstBoard, Boards: c.Boards, Readout: surroundings{s}, Metrics: c.Metrics, AutoMasked: c.AutoMasked})
+	s.feed = merge.New(merge.Config{
+		FirstBoard: c.FirstBoard, Boards: c.Boards, Readout: surroundings{s}, Metrics: c.Metrics, AutoMasked: c.AutoMasked, SaveOutages: surroundings{s}.saveOutages,
+	})
 	s.clock.timers = map[*timer]struct{}{}
 	s.inbox = sync.OnceValues(func() (*ring.Reader, error) {
 		memory, err := ring.Private(c.MemoryBytes)
@@ -234,6 +238,12 @@ func (s surroundings) Resume(fill ids.Fill) bool { return s.server.Resume(fill) 
 func (s surroundings) NoteOutage(fill ids.Fill, block uint64, lostIDs bool) {
 	if s.server.NoteOutage != nil {
 		s.server.NoteOutage(fill, block, lostIDs)
+	}
+}
+
+func (s surroundings) saveOutages() {
+	if s.server.SaveOutages != nil {
+		s.server.SaveOutages()
 	}
 }
 

@@ -6,7 +6,7 @@
 // beam time. A *lane* is one feeder's share of the boards' events. The *head* is the newest mark that the buffer has
 // taken. The *inbox* is the readout's own ring, into which packets from TCP are read.
 //
-// The package does no I/O, starts no goroutine, never sleeps, and gets the time from its caller. Package feed runs it
+// The package does no I/O, starts no goroutine, waits only in Config.SaveOutages, and gets the time from its caller. Package feed runs it
 // on sockets, and the simulation runs it on simulated boards.
 package merge
 
@@ -53,6 +53,8 @@ type Config struct {
 	Metrics            *telemetry.Set
 	// AutoMasked has the boards that the site masks by itself once they are missing.
 	AutoMasked ids.Set
+	// SaveOutages returns once a restart would find what NoteOutage has been told. It may be nil.
+	SaveOutages func()
 }
 
 // Feed is one readout process's state, for all the fills that it takes. It is safe for concurrent use.

@@ -22,6 +22,8 @@ type Fill struct {
 	standing standing
 	stop     stop
 	liveNs   int64 // the beam time of the newest event that the boards kept while no feeder was watching
+	// unsavedOutage means that a restart may forget an outage which no lost ID shows.
+	unsavedOutage bool
 	// These times are sums of ticks.
 	now   time.Duration // how long the process has had this fill
 	moved time.Duration // when the head last moved
@@ -85,6 +87,7 @@ func (f *Fill) advance(ending bool) {
 		f.moved = f.now
 		f.giveUp(s)
 		f.noteOutage(s)
+		f.saveOutages(s)
 		// The marks have been checked, so the buffer refuses one only once it has ended.
 		_ = f.Buffer.Mark(s.beamNs, s.id, s.batches, s.overflow)
 		return f.heedStop()

@@ -51,17 +51,19 @@ func (f *Fill) noteOutage(s step) {
 		return
 	}
 	span := ids.Range{First: head.NextID, End: s.id}
-	// A feeder does not send a new readout the events that have results, although it was there for them.
-	if !span.Empty() && f.Buffer.Released().Overlaps(span) {
-		f.liveNs = s.beamNs
-		return
+	// A feeder does not send a new readout the events that have results, although it was there for them. But one that joined
+	// after the journal's last mark was not, and the last process may have died before it could note that.
+	arrived := f.Buffer.Released().Within(span)
+	if resumed, _ := f.Buffer.Resumed(); len(arrived) > 0 {
+		if f.liveNs = max(f.liveNs, min(f.Buffer.RecalledNs(), s.beamNs)); !resumed {
+			f.liveNs = s.beamNs
+		}
 	}
 	block := head.BeamNs / int64(f.Order.Block)
 	f.liveNs = max(f.liveNs, all.fromNs, block*int64(f.Order.Block))
-	var arrived uint64
 	var gapNs int64
 	for _, b := range s.batches {
-		arrived += b.Len()
+		arrived.Add(b.Range)
 		_ = ring.Guard(func() { // a ring that has shrunk has lost its events, and the feed's sweep refuses it
 			for i, part := 0, &b.Parts[0]; i < int(b.Len()); i++ {
 				if at := StatedNs(part.Data[part.Offsets[i]:part.Offsets[i+1]]); at > f.liveNs && at < s.beamNs {
@@ -71,7 +73,21 @@ func (f *Fill) noteOutage(s step) {
 		})
 	}
 	if max(gapNs, all.untilNs-f.liveNs) >= int64(shortestOutage) {
-		f.readout().NoteOutage(f.Order.Number, uint64(block), arrived < span.Len())
+		lostIDs := !span.Empty() && !arrived.Covers(span)
+		f.readout().NoteOutage(f.Order.Number, uint64(block), lostIDs)
+		f.unsavedOutage = f.unsavedOutage || !lostIDs
+	}
+}
+
+// saveOutages puts the notes on disk before the buffer takes a step, since the journal or a release could otherwise take a
+// restarted readout past an outage. A block that is still empty is not good anyway, so a long outage waits only twice.
+func (f *Fill) saveOutages(s step) {
+	if !f.unsavedOutage || f.feed.config.SaveOutages == nil {
+		return
+	}
+	if first := f.Buffer.Boundaries(uint64(f.Buffer.Newest().BeamNs / int64(f.Order.Block))); len(first) > 0 && s.id > first[0] {
+		f.feed.config.SaveOutages()
+		f.unsavedOutage = false
 	}
 }
 

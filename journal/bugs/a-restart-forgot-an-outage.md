@@ -1,0 +1,17 @@
+# A readout that was killed just after an outage forgot it
+
+The only driver died while its counter stood still. The readout was killed within milliseconds of its successor's joining. Blocks that lacked up to 79% of their beam were good, after 6 of 24 such kills.
+
+**Found by** the tester of the clients, with `outage_fuzz.py`.
+
+**Cause.** There were two. The note of the outage was written in the background, while the journal and the releases went past it. And a restarted readout noted nothing in a step that had released events, which the last half second before an outage often has.
+
+**Fix.** The note is written before the buffer takes a mark of a block that has events. A step after the journal's last mark is judged even if it has released events, since the feeder says that it joined later.
+
+**What was weighed.** The dispatcher could keep the notes that it has heard, but it can die too, or not have heard. Waiting for the disk in every block would make an hour's outage cost thousands of writes. Empty blocks are not good anyway, so they do not wait.
+
+**Tests.** `TestAnOutageIsSavedBeforeItsBlockCanBeGood`, `TestAnOutageJustAfterTheJournalsLastMarkIsNoted` and `TestMarksWaitUntilAnOutageIsOnDiskButOnlyOnceForAHungDisk`.
+
+**Cost.** After an outage, marks wait for two writes of the state file. Any other mark costs one test of a flag. If a driver and then the readout restart within half a second, a block can get the flaw for a gap of under 50 ms.
+
+**Limit.** The beam comes first, so marks wait for at most a quarter of `readout_buffer`, and not for a disk that fails. A kill in that state can still lose the note.
