@@ -117,13 +117,18 @@ func newRunNextCommand(o *options) *cobra.Command {
 // noticeAwaitedFeeders says what a stopped run still waits for. The stop has succeeded, so a failure to ask is no error.
 func noticeAwaitedFeeders(cmd *cobra.Command, c *connection, info model.RunInfo) {
 	status, _ := c.Control.Status(cmd.Context())
+	awaited := "its feeders"
 	for _, alarm := range status.Alarms {
-		if alarm.Name == "feeder_stalled" || alarm.Name == "readout_awaited" {
+		switch alarm.Name {
+		case "backlog_elsewhere":
+			awaited = "the readouts' former machines, and any silent feeders,"
+			fallthrough
+		case "feeder_stalled", "readout_awaited":
 			notice(cmd, "%s", alarm.Message)
 		}
 	}
-	notice(cmd, "warning: the last blocks of run %d stay open until its feeders return. "+
-		"A mask, `kestrel run stop --force` or the next `kestrel run start` ends that wait, and gives up the events that they hold", info.Number)
+	notice(cmd, "warning: the last blocks of run %d stay open until %s return. "+
+		"A mask, `kestrel run stop --force` or the next `kestrel run start` ends that wait, and gives up the events that they hold", info.Number, awaited)
 }
 
 // noticeHeldEvents says if a run's last events wait for its feeders. The stop has succeeded, so a failure to ask is no error.

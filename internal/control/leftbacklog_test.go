@@ -118,8 +118,8 @@ func TestAFormerHolderAddsNothingToAFillThatEndedWithoutIt(t *testing.T) {
 	}
 }
 
-// endWithBacklog has the next start end the fill, while the holder has most of it in its spill.
-func (d *door) endWithBacklog(t *testing.T, old, spare *nodeapi.Heartbeat) ids.Fill {
+// endForTheNextFill has the next start end the fill, most of which is in the spills.
+func (d *door) endForTheNextFill(t *testing.T) ids.Fill {
 	fill := d.lg.Orders().Fill.Number
 	report := nodeapi.BlockReport{Fill: fill, Total: 1, Front: model.Front{NextID: 100}}
 	report.Spilled = &nodeapi.SpilledEnd{Released: 10, AwaitRoom: true, Last: []model.BlockCut{{End: 100}}}
@@ -134,6 +134,12 @@ func (d *door) endWithBacklog(t *testing.T, old, spare *nodeapi.Heartbeat) ids.F
 			_, _ = d.lg.StartRun("op", userapi.StartRun{Menu: d.lg.Orders().Open[0].Schedule.Menus[0].Menu}, nil, d.now)
 		}
 	}
+	return fill
+}
+
+// endWithBacklog does that, and has the holder tell of its backlog.
+func (d *door) endWithBacklog(t *testing.T, old, spare *nodeapi.Heartbeat) ids.Fill {
+	fill := d.endForTheNextFill(t)
 	old.Backlog, old.Fed, old.Leftovers = time.Hour, true, []ids.Fill{fill}
 	d.knock(2*time.Second, old, spare)
 	d.lg.Heard(old, d.now)
@@ -145,6 +151,18 @@ func TestAHolderThatRebootsBesideASpareIsAskedForTheBacklogOfAnEndedFill(t *test
 		fill := d.endWithBacklog(t, old, spare)
 		if at, left := d.knock(time.Minute, spare), d.lg.Orders().LeftBacklogFor(spare.Node); at != "spare" || left == nil || left.Fill != fill {
 			t.Errorf("the readout is at %s, and has left %+v", at, left)
+		}
+	})
+}
+
+func TestASitesOnlyReadoutGetsItsPlaceBackFromAnUncabledSpareForAnEndedFill(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		d.site.Nodes = slices.DeleteFunc(slices.Clone(d.site.Nodes), func(n site.Node) bool { return n.Role == site.Readout && n.Index > 0 })
+		spare.Fed = false
+		d.endWithBacklog(t, old, spare)
+		old.Fed = false
+		if away, back := d.knock(2*time.Minute, spare), d.knock(time.Minute, spare, old); away != "spare" || back != old.Node.Host {
+			t.Errorf("the readout was at %s, and is at %s", away, back)
 		}
 	})
 }
@@ -213,4 +231,90 @@ func TestANewLeaderThatHearsNoReadoutWaitsForTheHolderOfAnOpenFill(t *testing.T)
 			}
 		}
 	})
+}
+
+// The dispatcher's marks are a minute further than control's wall clock allows, which has been set back.
+func TestALeftBacklogReachesAsFarAsTheBeamWhateverTheWallClockSays(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		fill := d.lg.Orders().Fill
+		front := model.Front{NextID: 100, BeamNs: int64(time.Minute), ClockNs: int64(time.Minute)}
+		if _, err := d.lg.ReportBlocks(nodeapi.BlockReport{Fill: fill.Number, Front: front}, d.now); err != nil {
+			t.Error(err)
+		}
+		old.Backlog, old.Fed = time.Hour, true
+		d.knock(2*time.Second, old, spare)
+		d.knock(longestWaitForBacklog, spare)
+		d.miss(spare)
+		if left := d.lg.Orders().LeftBacklogFor(spare.Node); left == nil || time.Duration(left.Blocks)*fill.Block < time.Minute+2*time.Second {
+			t.Errorf("in blocks of %v, the holder has left %+v", fill.Block, left)
+		}
+	})
+}
+
+// beam has another readout take fragments for some seconds, while the machines of readout-0 call.
+func (d *door) beam(machines ...*nodeapi.Heartbeat) (at string) {
+	for bytes := range int64(20) {
+		neighbour := &nodeapi.Heartbeat{Node: d.site.Nodes[1], Metrics: telemetry.Snapshot{Counters: map[string]int64{"bytes_in": bytes}}}
+		at = d.knock(300*time.Millisecond, append([]*nodeapi.Heartbeat{neighbour}, machines...)...)
+	}
+	return at
+}
+
+func TestTheBeamTakesThePlaceFromAnUncabledSpareAfterTheClockIsSetBack(t *testing.T) {
+	d, old, spare := lendPlace(t)
+	stored, _ := d.lg.Changes()
+	d.now = d.now.Add(-time.Hour)
+	d.lg, d.roster = must(ledger.Open(ledger.Config{Nodes: d.site.Nodes}, stored, d.now)), newRoster(len(d.site.Nodes), d.now)
+	d.knock(time.Minute, spare)
+	if at := d.beam(spare, old); at != old.Node.Host {
+		t.Errorf("the readout is at %s, which gets no fragment", at)
+	}
+}
+
+// returnAfterTheStop has a holder with a backlog come back long after an uncabled spare has borrowed its place in a stopped fill.
+func (d *door) returnAfterTheStop(t *testing.T, old, spare *nodeapi.Heartbeat) (at string) {
+	old.Backlog, spare.Fed = time.Hour, false
+	d.knock(2*time.Second, old, spare)
+	if _, err := d.lg.StopRun("op", 0, d.now); err != nil {
+		t.Error(err)
+	}
+	d.knock(longestWaitForBacklog, spare)
+	if d.miss(spare); d.knock(time.Minute, spare) != "spare" {
+		t.Error("the spare has not got the place")
+	}
+	return d.knock(time.Second, spare, old)
+}
+
+func TestAHolderThatReturnsAfterTheStopGetsItsPlaceBackFromAnUncabledSpare(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		at := d.returnAfterTheStop(t, old, spare)
+		for i := 0; i < 300 && at == old.Node.Host; i++ {
+			at = d.knock(200*time.Millisecond, spare, old)
+		}
+		if at != old.Node.Host {
+			t.Errorf("the readout is at %s, which has neither the events nor their marks", at)
+		}
+	})
+}
+
+func TestCablesThatWereMovedAfterTheStopGetTheNextFill(t *testing.T) {
+	for _, bytes := range []int64{0, 1000} { // a holder that was only cut off has counted fragments before
+		inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+			old.Metrics.Counters = map[string]int64{"bytes_in": bytes}
+			if d.returnAfterTheStop(t, old, spare) != old.Node.Host {
+				t.Error("the holder has not got the place back")
+			}
+			if at := d.beam(spare, old); at != old.Node.Host {
+				t.Error("other readouts' late feeders have taken the place from it")
+			}
+			old.Leftovers = []ids.Fill{d.endForTheNextFill(t)}
+			d.lg.Heard(old, d.now)
+			if at := d.beam(spare, old); at != "spare" {
+				t.Errorf("under beam, the readout stays at %s, which gets no fragment", at)
+			}
+			if left := d.lg.Orders().LeftBacklogFor(spare.Node); left == nil || !left.At.SameAddress(old.Node) {
+				t.Errorf("it has left %+v", left)
+			}
+		})
+	}
 }

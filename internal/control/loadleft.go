@@ -58,7 +58,7 @@ func (q *stopQuestion) loadUnknown() bool {
 	if run == nil || run.Ended || loadOf(q.status, model.FarmResource) > 0 {
 		return false
 	}
-	return !rates.Known || rates.Input > 0 || !run.Stop && q.Now.Sub(run.Start) < monitor.LoadWindow
+	return !rates.Known || rates.Input > 0 || !run.Stop && q.Now.Sub(run.Began()) < monitor.LoadWindow
 }
 
 // shareLeft is the share that would be left of the power with which a load was measured. Where the whole farm is on this machine,

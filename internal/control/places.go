@@ -30,7 +30,7 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 		return verdict{}
 	}
 	if m.Place.At(m.Node).SameAddress(beat.Node) {
-		if !m.Place.BorrowedAt.IsZero() && (beat.Fed || beat.Metrics.Counters["bytes_in"] > 0) {
+		if !m.Place.BorrowedAt.IsZero() && l.showsCables(m, beat) {
 			lg.ConfirmPlace(beat.Node.Name(), now)
 		}
 		return verdict{}
@@ -44,13 +44,15 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 		HolderSilent:    l.roster.Late(holder, now),
 		HolderUnfed:     holder.Heartbeat != nil && !holder.Fed,
 		At:              now,
+		HasStoppedFill:  l.hasStoppedFill(lg.Orders(), m.Place.Left, beat),
 	}
 	stoodBy := m.Place.StandsBy(claim) && (heardSince || holder.Heartbeat == nil && beat.Refused) // in the second case, under an earlier leader
 	if heardFor := l.roster.hearClaimant(beat.Node, now); claim.HolderSilent {
 		claim.HolderSilent = l.holderIsGone(lg, m, holder, stoodBy, heardFor, now)
 	}
-	if borrowed := m.Place.BorrowedAt; !borrowed.IsZero() && holder.Heartbeat != nil {
-		claim.HolderMissesBeam = l.roster.beamBetween(borrowed, holder.At) >= fragmentsDueWithin
+	if borrowed := m.Place.Borrowed(l.roster.Began); !borrowed.IsZero() && holder.Heartbeat != nil {
+		// After a stop, other readouts' feeders may be sending what this holder has had already.
+		claim.HolderMissesBeam = l.roster.beamBetween(borrowed, holder.At) >= fragmentsDueWithin && (!m.Place.OnTrial || !stopping(lg.Orders()))
 		claim.HolderFailsTrial = l.failsTrial(lg, borrowed, holder.At)
 	}
 	unfit := l.checkSpare(lg, beat)
@@ -89,11 +91,38 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	return v
 }
 
+// showsCables reports whether a heartbeat proves that a borrower has the boards. One on trial has held the place before,
+// so only its new fragments count.
+func (l *leader) showsCables(m ledger.Member, beat *nodeapi.Heartbeat) bool {
+	var had int64
+	if m.Place.OnTrial {
+		last := l.roster.pulses([]ledger.Member{m})[0]
+		if last.Heartbeat == nil || !last.Heartbeat.Node.SameAddress(beat.Node) || last.Boot != beat.Boot {
+			return beat.Fed
+		}
+		had = last.Metrics.Counters["bytes_in"]
+	}
+	return beat.Fed || beat.Metrics.Counters["bytes_in"] > had
+}
+
+// hasStoppedFill reports whether no beam is due, and a claimant has left a backlog that a holder without marks cannot fetch.
+// Other readouts' marks serve for a fill that has ended.
+func (l *leader) hasStoppedFill(orders *model.Orders, left model.LeftBacklog, beat *nodeapi.Heartbeat) bool {
+	if !left.At.SameAddress(beat.Node) {
+		return false
+	} else if len(orders.Open) > 0 {
+		return stopping(orders) && orders.Open[0].Number == left.Fill
+	}
+	return len(l.site.Of(site.Readout)) == 1 && len(beat.Leftovers) > 0
+}
+
+func stopping(orders *model.Orders) bool { return len(orders.Open) > 0 && orders.Open[0].Stop }
+
 // failsTrial reports whether a site's only readout, which has had no fragment, has been in a fill for long enough between two times.
 func (l *leader) failsTrial(lg *ledger.Ledger, borrowed, heard time.Time) bool {
 	open := lg.Orders().Open
 	return len(open) > 0 && !open[0].Stop && len(l.site.Of(site.Readout)) == 1 && lg.SiteVersion() >= siteversion.Fourth &&
-		min(heard.Sub(borrowed), heard.Sub(open[0].Start)) >= trialTakes
+		min(heard.Sub(borrowed), lg.BeamTime(heard)) >= trialTakes
 }
 
 // checkSpare keeps a place from a process that could not do its work. While a fill is open, it needs only that fill's
@@ -182,7 +211,8 @@ const longestWaitForBacklog = 10 * time.Second
 // holder at once. But nothing would send a running holder's events again, so that one must have none.
 //
 // After any other move, the new holder fetches what it lacks from the old one (noteLeftBacklog). Even so, a running holder keeps
-// the place until its backlog is short, so that no fill needs both machines for long. A silent holder may be restarting, and
+// the place until its backlog is short, so that no fill needs both machines for long. That does not hold for one on trial, which
+// would lose the beam meanwhile. A silent holder may be restarting, and
 // only it can read what its boards write meanwhile. So it is waited for as long as its backlog is, up to longestWaitForBacklog.
 func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, now time.Time) error {
 	holder, buffer := l.roster.pulses([]ledger.Member{{Node: at}})[0], l.site.ReadoutBuffer
@@ -195,10 +225,15 @@ func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, no
 	switch {
 	case holder.Heartbeat == nil, holder.Opening, byPerson && (len(lg.Orders().Open) > 0 || len(holder.Leftovers) > 0):
 		return fmt.Errorf("%s is running at %s, and may hold events; stop it there, or wait until the fill has ended", at.Name(), at.DataAddr())
-	case holder.Backlog > buffer/2:
+	case holder.Backlog > buffer/2 && (byPerson || !onTrial(lg, at) || !canLeaveBacklog(lg)):
 		return fmt.Errorf("%s at %s may have the only copy of its backlog; keep it running and fed until that is built", at.Name(), at.DataAddr())
 	}
 	return nil
+}
+
+func onTrial(lg *ledger.Ledger, holder site.Node) bool {
+	m, _ := lg.Member(holder.Name())
+	return m.Place.OnTrial
 }
 
 // canLeaveBacklog reports whether a new holder would fetch the old one's backlog.
@@ -215,9 +250,7 @@ func (l *leader) noteLeftBacklog(lg *ledger.Ledger, at site.Node, now time.Time)
 	if l.roster.Late(holder, now) && (l.site.SpillBytes == 0 || known && backlog <= l.site.ReadoutBuffer/2) || known && backlog <= 0 || !canLeaveBacklog(lg) {
 		return
 	}
-	const slack = 2 // the block that has begun, and one for the clocks
-	fill := lg.Orders().Fill
-	lg.LeaveBacklog(model.LeftBacklog{At: at, Fill: fill.Number, Blocks: uint64(max(now.Sub(fill.Start), 0)/fill.Block) + slack}, now)
+	lg.LeaveBacklog(at, now)
 }
 
 // waitForBacklog returns how much longer a late holder is waited for. If this leader has never heard it, the other readouts

@@ -65,9 +65,11 @@ func feedersAwaitedAlarm(o *observation) {
 		heldForFeedersAlarm(o)
 		return
 	}
-	var names []string
+	var names, moved []string
 	for n, p := range o.live(site.Readout) {
-		if n.Standing == model.Present && !o.allMasked(n) && p.feederSilentS() >= unmarkedAfterS {
+		if p.gauge("backlog_elsewhere") > 0 {
+			moved = append(moved, n.Name)
+		} else if n.Standing == model.Present && !o.allMasked(n) && p.feederSilentS() >= unmarkedAfterS {
 			names = append(names, n.Name)
 		}
 	}
@@ -76,6 +78,10 @@ func feedersAwaitedAlarm(o *observation) {
 	if len(names) > 0 {
 		message += ". Nothing comes from those of " + someOf(names)
 		action = "Start the feeders, and they send what they hold. If they are gone for good, mask their boards, give `kestrel run stop --force` or start the next fill."
+	}
+	if len(moved) > 0 && len(names) == 0 {
+		message = fmt.Sprintf("The last blocks of run %d stay open for the machine that last had the place of %s", o.Run.Number, someOf(moved))
+		action = "Start the readout on that machine, which `kestrel history` names. If it is gone for good, give `kestrel run stop --force` or start the next fill."
 	}
 	o.raise(model.Alarm{
 		Name: "feeders_awaited", Severity: model.Warning, Message: message, Parties: model.Parties(model.PartyFeeder, names...), Action: action,

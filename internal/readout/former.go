@@ -108,7 +108,9 @@ func (f *formerHolder) elsewhere(fill ids.Fill) ids.Set {
 // anyElsewhere reports whether events of any fill wait for the former holder.
 func (f *formerHolder) anyElsewhere(left *model.LeftBacklog) bool {
 	waits := func(late *model.LateFill) bool { return len(f.elsewhere(late.Number)) > 0 }
-	return len(f.elsewhere(left.Fill)) > 0 || slices.ContainsFunc(f.state.Load().Orders.LateBacklogs(left.Fill), waits)
+	h := f.buffers(left.Fill)
+	unmarked := h != nil && !h.Newest().Started && !f.answers(left) && f.worthWaitingFor(left, left.Fill) // so it cannot tell which
+	return unmarked || len(f.elsewhere(left.Fill)) > 0 || slices.ContainsFunc(f.state.Load().Orders.LateBacklogs(left.Fill), waits)
 }
 
 // mayHave reports whether a grant is for the former holder to answer. If that is so only for some of its events, it

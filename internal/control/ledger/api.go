@@ -331,8 +331,11 @@ func (l *Ledger) ConfirmPlace(readout string, now time.Time) { l.presence.Confir
 
 func (l *Ledger) Join(node site.Node, now time.Time) error { return l.presence.Join(node, now) }
 
-func (l *Ledger) LeaveBacklog(left model.LeftBacklog, now time.Time) {
-	l.presence.LeaveBacklog(left, now)
+func (l *Ledger) LeaveBacklog(holder site.Node, now time.Time) { l.presence.LeaveBacklog(holder, now) }
+
+// BeamTime estimates the newest fill's beam time at some recent moment. There must be a fill.
+func (l *Ledger) BeamTime(at time.Time) time.Duration {
+	return l.fills.Reached(l.fills.Newest()) + at.Sub(l.txn.Now)
 }
 
 func (l *Ledger) LendPlace(spare site.Node, now time.Time) { l.presence.LendPlace(spare, now) }

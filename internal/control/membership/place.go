@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,6 +33,7 @@ type Place struct {
 	// cables, so it only borrows the place. The field is zero for any other holder, and is cleared once the spare has had a
 	// fragment or a TCP feeder, or an operator has confirmed it.
 	BorrowedAt time.Time `json:"borrowed_at,omitzero"`
+	borrowed   time.Time // BorrowedAt on the monotonic clock, if this leader lent the place
 	// OnTrial means that Holder has borrowed the place back from another borrower, since neither is known to have the cables.
 	OnTrial bool `json:"on_trial,omitempty"`
 	// Standbys has the addresses of the spares that have stood by, oldest first. Such a spare only borrows the place even
@@ -86,7 +88,18 @@ func (p *Place) MarkBorrowed(at time.Time, before Place) {
 	} else if !before.BorrowedAt.IsZero() && last > 0 {
 		p.Former[last-1], p.Former[last] = p.Former[last], p.Former[last-1]
 	}
-	p.BorrowedAt = at.UTC()
+	p.BorrowedAt, p.borrowed = at.UTC(), at
+}
+
+// Borrowed is BorrowedAt in a form that no step of the wall clock can put in the future, for a leader that began at some time.
+func (p Place) Borrowed(leaderBegan time.Time) time.Time {
+	switch {
+	case p.BorrowedAt.IsZero():
+		return time.Time{}
+	case p.borrowed.IsZero():
+		return leaderBegan.Add(min(p.BorrowedAt.Sub(leaderBegan), 0))
+	}
+	return p.borrowed
 }
 
 // HasStoodBy reports whether a machine is recorded as a spare that has stood by.
@@ -120,6 +133,9 @@ type Claim struct {
 	HolderMissesBeam bool
 	// HolderFailsTrial means that a site's only readout has had no fragment in a good while of a fill since it borrowed the place.
 	HolderFailsTrial bool
+	// HasStoppedFill means that the claimant has left a backlog of a stopped fill, which a holder without that fill's marks
+	// cannot fetch, and that no beam is due which would show who has the cables.
+	HasStoppedFill bool
 	// At is the time of the claim.
 	At time.Time
 }
@@ -127,16 +143,17 @@ type Claim struct {
 // returnsTo reports whether a borrowed place goes back to the machine that had it before. It does if nobody can have moved
 // the cables in the meantime, or if the beam shows that the spare has none. The spare has had no fragment, so none is lost.
 //
-// A site's only readout has no other beam to go by, so its two machines take turns until one has had a fragment.
+// A site's only readout has no other beam to go by, so its two machines take turns until one has had a fragment. A stopped
+// fill goes to the machine that has its events, and the next beam corrects that if the cables have been moved.
 func (p Place) returnsTo(c Claim) bool {
 	if p.BorrowedAt.IsZero() || len(p.Former) == 0 || p.Former[len(p.Former)-1] != c.Node.DataAddr() {
 		return false
 	}
-	return p.cannotBeRecabled(c.At) || c.HolderMissesBeam || c.HolderFailsTrial
+	return p.cannotBeRecabled(c.At) || c.HolderMissesBeam || c.HolderFailsTrial || c.HasStoppedFill
 }
 
 func (p Place) cannotBeRecabled(now time.Time) bool {
-	return !p.OnTrial && now.Sub(p.BorrowedAt).Abs() < recablingTakes
+	return !p.OnTrial && now.Sub(cmp.Or(p.borrowed, p.BorrowedAt)).Abs() < recablingTakes
 }
 
 // BeginsTrial reports whether a claimant gets a borrowed place back only to show whether it has the cables.

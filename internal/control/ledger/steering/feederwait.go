@@ -67,7 +67,10 @@ func (rc *RunControl) noteWait(f *timeline.Fill, report nodeapi.BlockReport) {
 		rc.fills.Save(f)
 		rc.history.Record("ledger", "feeders awaited", fmt.Sprintf("run %d stays open for the feeders of %s", timeline.CurrentOf(f.Runs).Number, rc.wait.readouts()))
 	}
-	if f.Stop && report.Spilled != nil && report.Spilled.AwaitRoom && f.AwaitRoom() {
+	// A forced stop names no readouts, so it never takes back the word that has let it return.
+	if len(report.Wait.Readouts) > 0 {
+		f.AwaitReadouts()
+	} else if f.Stop && report.Spilled != nil && report.Spilled.AwaitRoom && f.AwaitRoom() {
 		f.StoodStill = rc.SiteVersion() >= siteversion.Fourth
 		rc.fills.Save(f)
 		rc.history.Record("ledger", "room awaited", fmt.Sprintf("run %d stays open for spilled events, which wait for room in the disk buffer", timeline.CurrentOf(f.Runs).Number))

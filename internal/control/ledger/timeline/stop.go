@@ -27,6 +27,9 @@ func (s *StopRecord) AwaitRoom() (news bool) {
 	return news
 }
 
+// AwaitReadouts records that some readout holds up the fill's end, so that room is not all that the fill lacks.
+func (s *StopRecord) AwaitReadouts() { s.awaitsRoom = false }
+
 // HasStoodStill reports whether the fill is, or has been, in the phase AwaitingFeeders.
 func (s *StopRecord) HasStoodStill() bool { return s.StoodStill || s.sawStandstill }
 

@@ -41,8 +41,11 @@ func (pr *Presence) MoveReadout(who string, to site.Node, now time.Time) error {
 }
 
 // LeaveBacklog records that a readout's holder, which is about to lose the place, has a backlog.
-func (pr *Presence) LeaveBacklog(left model.LeftBacklog, now time.Time) {
+func (pr *Presence) LeaveBacklog(holder site.Node, now time.Time) {
+	const slack = 2 // the block that has begun, and one for the clocks
 	pr.Now = now
+	f := pr.fills.Newest()
+	left := model.LeftBacklog{At: holder, Fill: f.Number, Blocks: uint64(max(pr.fills.Latest(f), 0)/f.Block) + slack}
 	m := pr.members.ByName[left.At.Name()]
 	m.Place.Left = left
 	pr.members.Save(m)
