@@ -98,7 +98,7 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	switch old := (ids.Range{End: inMemory}); {
 	case b.free() < timing.Depth || !d.planner.HasRoomForSpilled():
 	case len(again) == 0 && (len(fresh) == 0 || !old.Has(fresh[0].First)):
-	case d.planner.SpilledMustWait(now, b.sliceBytes):
+	case d.spilledMustWait(now, b):
 		d.awaitsRoomUntil = now + awaitsRoomFor
 	case len(again) > 0:
 		return fromAgain, again[0]
@@ -108,11 +108,21 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	return fromFresh, ids.Range{}
 }
 
+func (d *Dispatcher) spilledMustWait(now time.Duration, b *Builder) bool {
+	if d.OnlySpilled {
+		return d.planner.SpilledMustWaitAfterStop(b.sliceBytes)
+	}
+	return d.planner.SpilledMustWait(now, b.sliceBytes)
+}
+
 // awaitsRoomFor bridges the moments in which a waiting backlog gets a slice, or no builder is free to ask for one.
 const awaitsRoomFor = 2 * time.Second
 
 // SpilledAwaitRoom reports whether the room in the disk buffer sets the pace at which spilled events are given out.
-func (d *Dispatcher) SpilledAwaitRoom(now time.Duration) bool { return now < d.awaitsRoomUntil }
+// A full buffer does so too while it blocks the builders, which then ask for no slice.
+func (d *Dispatcher) SpilledAwaitRoom(now time.Duration) bool {
+	return now < d.awaitsRoomUntil || d.OnlySpilled && d.planner.NoRoomAfterStop()
+}
 
 // lookAhead returns the newest few IDs, if they are due to be built out of turn.
 func (d *Dispatcher) lookAhead(now time.Duration, fresh ids.Set) ids.Range {

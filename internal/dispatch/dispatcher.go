@@ -128,6 +128,8 @@ type Dispatcher struct {
 	// DeferBacklog leaves the spilled events from the ID DeferFrom on where they are for now.
 	DeferBacklog bool
 	DeferFrom    uint64
+	// OnlySpilled means that the beam has stopped, and that the readouts' memories hold none of its events.
+	OnlySpilled bool
 	// Withheld is the IDs that are not given out for now, unless as dead time.
 	Withheld ids.Set
 	// LookAhead has a few of the newest events built out of turn, now and then. They show the present state of the boards.

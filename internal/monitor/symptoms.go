@@ -113,8 +113,9 @@ func backlogAlarms(o *observation) {
 	o.raiseIf(o.stageTwoIdle > stageTwoPatience, model.Warning, "stage2_stalled",
 		fmt.Sprintf("Stage two has judged nothing for %s, with %s waiting", view.Span(o.stageTwoIdle.Seconds()), view.Counted(o.Backlog.Segments, "segment", "segments")),
 		"If the nodes at fault are down, bring them back. Otherwise read a farm node's log.", o.stallingStageTwo()...)
-	o.raiseIf(!o.waking && o.Backlog.OldestOpenS > stalledAfterS && o.outOfTasks, model.Warning, "block_stalled",
-		fmt.Sprintf("A block has been open for %s, and stage two has nothing to do", view.Span(o.Backlog.OldestOpenS)),
+	openS := o.Backlog.OldestOpenS - o.Backlog.LeftForS
+	o.raiseIf(!o.waking && openS > stalledAfterS && o.outOfTasks, model.Warning, "block_stalled",
+		fmt.Sprintf("A block has been open for %s, and stage two has nothing to do", view.Span(openS)),
 		"Some of its events are still in the readouts, or on stores that do not answer. Bring the silent nodes back.", o.holdingUpBuilding...)
 }
 

@@ -55,12 +55,18 @@ func (qu *queries) backlog(now time.Time) model.Backlog {
 	for _, r := range qu.fills.Runs {
 		b.OpenBlocks += r.OpenBlocks()
 	}
+	var oldestDueS float64
+	someOpen := len(qu.fills.Open()) > 0
 	for _, f := range qu.fills.List {
 		if f.FirstOpen < f.Count() {
-			ended := f.Started.Add(time.Duration(f.Marked(f.FirstOpen)+1) * f.Block)
-			b.OldestOpenS = max(b.OldestOpenS, now.Sub(ended).Seconds())
+			openS := now.Sub(f.Started.Add(time.Duration(f.Marked(f.FirstOpen)+1) * f.Block)).Seconds()
+			b.OldestOpenS = max(b.OldestOpenS, openS)
+			if left := f.Released != nil && *f.Released < f.Span().End; !left || !someOpen {
+				oldestDueS = max(oldestDueS, openS)
+			}
 		}
 	}
+	b.LeftForS = b.OldestOpenS - oldestDueS
 	return b
 }
 

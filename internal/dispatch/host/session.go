@@ -92,9 +92,24 @@ func (s *session) follow(now time.Time, fill *tracker) {
 		d.Mark(min(at, time.Duration(fill.vote.BeamNs)), fill.vote.NextID, fill.vote.Boundaries[d.Blocks():], fill.vote.Ended)
 		s.noteUnasked()
 		s.withholdUnfed()
+		d.OnlySpilled = s.onlySpilled()
 	}
 	s.revise()
 	s.assign(now)
+}
+
+// onlySpilled reports whether the fill's beam is over, and every readout that is waited for has spilled what it holds.
+func (s *session) onlySpilled() bool {
+	t := s.fill
+	if !t.ordered.Stop && !t.vote.Ended {
+		return false
+	}
+	for i := range t.readouts {
+		if f := &t.readouts[i]; !f.Mute && !s.lead.skipped(i) && f.Load.Age > 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // dateOldest tells a dispatcher that starts in the middle of a fill when the oldest events in the readouts' memory came.

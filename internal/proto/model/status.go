@@ -183,6 +183,8 @@ type Backlog struct {
 	Leases      int     `json:"leases"`
 	OpenBlocks  uint64  `json:"open_blocks"`
 	OldestOpenS float64 `json:"oldest_open_s"` // since that block's beam time ended
+	// LeftForS is by how much OldestOpenS would be less without the backlogs that wait in the spills until no fill is open.
+	LeftForS float64 `json:"-"`
 	// Waiting counts those of Segments that stage two may not take yet, because they lack a payload or their run is on hold.
 	Waiting int `json:"waiting_segments,omitempty"`
 	RunOrder
