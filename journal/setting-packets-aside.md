@@ -13,7 +13,7 @@ An [earlier design](bugs/three-losses-that-remain.md#a-feeder-that-lags-too-far-
 | Hold the prompt TCP feeders back for longer | Rejected on reading. A feeder's ring lasts 1.15 times `readout_buffer`, and then drops the newest events. That gains about a second, and after it trades one feeder's fragments for another's. A ring cannot be held back at all |
 | Drain a prompt feeder's socket into a file | Rejected on reading. It was our first plan, but both libraries free only what a status calls taken, so their rings would overflow all the same |
 | Put the packets on the shelf, which has those that wait for a mark | Rejected on paper. The shelf belongs to a connection, so a reconnection would lose it, and rings have none |
-| **Copy the oldest waiting packets to an unnamed file, and map it in their place** | Built |
+| **Copy the oldest waiting packets to a file, and map it in their place** | Built |
 
 ## The rule
 

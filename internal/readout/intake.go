@@ -59,7 +59,9 @@ func newIntake(env node.Env) *intake {
 	in := &intake{Env: env, lacked: loadLacked(env.Dir), boards: feed.NewServer(feed.Config{
 		FirstBoard: env.Node.FirstBoard, Boards: env.Node.Boards, MemoryBytes: env.Site.MemoryBytes(env.Node), Dir: env.Dir, Metrics: env.Metrics,
 		MarkEvery: timing.MarkEvery(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer), AutoMasked: autoMasked(env),
+		Boot: node.ThisBoot().ID,
 	})}
+	in.boards.FillDir = in.fillDir
 	in.program = &boardProgram{Env: env, feeders: in.boards, hindrance: &model.Obstacle{Cause: "its board program is being checked"}}
 	in.taking.Store(new([]taking))
 	found, err := os.ReadDir(env.Dir)

@@ -11,4 +11,8 @@
 
 **Cost.** During a lag, the prompt feeders' data is copied once more in memory.
 
-**Still open.** A restart loses what is set aside, so those events lack the prompt feeders' boards, where they used to lack only the lagging one's (`TestOpenBugARestartLosesThePacketsThatAreSetAside`). The cure is to name the files, with each packet's head, and to put them back in the lane when its feeder joins. That has not been tried. We kept the fix, because this takes two faults and the old loss took one.
+## The packets themselves
+
+With the third fix, those events were judged, but lacked the prompt feeders' boards, where they used to lack only the lagging one's. So a ring's files now have names in the fill's folder, and hold whole packets. The next process gives them to the lane as marks cover them (`TestARestartKeepsARingsPacketsThatAreSetAside`). They are still not synced. A checksum would mean reading up to 30 s of beam at the start, so the name has the kernel's boot ID instead. The previous program ignores the files, and deletes them with the fill.
+
+**Still open.** A TCP feeder's files are not read again, since its packets come before their marks and it may send any part of them twice. If its ring no longer has them, they are lost (`TestOpenBugARestartLosesATCPFeedersPacketsThatAreSetAside`). That has not been tried. We kept the fix, because this takes two faults and the old loss took one.

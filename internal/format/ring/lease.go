@@ -145,7 +145,14 @@ func (l *Lease) Unpin() {
 // ForCopy returns a lease for a copy of messages that lies outside the ring, and so does not hold up its tail. release is
 // called when the new lease has lost its last user.
 func (l *Lease) ForCopy(release func()) *Lease {
-	r, lease := l.reader, &Lease{reader: l.reader, release: release, Reserved: l.Reserved}
+	lease := l.reader.LendCopy(release)
+	lease.Reserved = l.Reserved
+	return lease
+}
+
+// LendCopy is ForCopy for messages that have left the ring already.
+func (r *Reader) LendCopy(release func()) *Lease {
+	lease := &Lease{reader: r, release: release}
 	lease.users.Store(1)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -153,7 +160,7 @@ func (l *Lease) ForCopy(release func()) *Lease {
 	return lease
 }
 
-// IsCopy reports whether ForCopy made the lease.
+// IsCopy reports whether ForCopy or LendCopy made the lease.
 func (l *Lease) IsCopy() bool { return l.release != nil }
 
 // Renew replaces a reserved lease that holds up the tail with a new lease at the head, and moves data to the new

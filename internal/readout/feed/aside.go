@@ -1,12 +1,22 @@
 package feed
 
 import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
+	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
 
+	"valmont.example/kestrel/internal/format/board"
+	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/feed/merge"
 )
 
@@ -18,7 +28,7 @@ const (
 )
 
 // setAside copies to disk the packets that wait for a lagging feeder (see merge.Aside). It returns at once, since the disk
-// may hang. The files have no names and are never synced, so a restart loses them (README.md, known issues).
+// may hang.
 func (s *Server) setAside() {
 	if !s.settingAside.CompareAndSwap(false, true) {
 		return
@@ -53,35 +63,117 @@ func (s *Server) dueAside() *merge.Aside {
 }
 
 func (s *Server) copyAside(due *merge.Aside) error {
-	copied, err := mapCopy(s.Dir, due)
+	file, err := s.createAside(due)
 	if err != nil {
 		due.Done(nil, nil)
 		return err
 	}
-	s.shelved.Add(due.Bytes)
-	s.asideFiles.Add(1)
-	due.Done(copied, func() {
-		go func() { // this deletes the file
-			_ = unix.Munmap(copied) // fails only for what was never mapped
-			s.shelved.Add(-int64(len(copied)))
-			s.asideFiles.Add(-1)
-		}()
-	})
-	return nil
+	defer func() { _ = file.Close() }() // the mapping stays
+	var copied []byte
+	var release func()
+	if _, err = file.Write(due.Data); err == nil {
+		copied, release, err = s.mapAside(file, due.Bytes)
+	}
+	if due.Done(copied, release); err != nil {
+		_ = os.Remove(file.Name()) // it may have no name
+	}
+	return err
 }
 
-// mapCopy writes the packets to a new file, and maps it.
-func mapCopy(dir string, due *merge.Aside) ([]byte, error) {
-	file, err := os.CreateTemp(dir, "aside")
+// asidePrefix begins the names of a fill's files. They are never synced, so only the kernel that wrote them can vouch for them.
+func (s *Server) asidePrefix(fill model.Fill) (dir, prefix string) {
+	if s.FillDir == nil || s.Boot == "" {
+		return "", ""
+	}
+	return s.FillDir(fill.Number), fmt.Sprintf("aside-%016x-%d-", xxh3.HashString(s.Boot), fill.Start.UnixNano())
+}
+
+// asideLane follows the prefix. It has the lane's first board, boards, lane and lanes.
+const asideLane = "%d-%d-%d-%d-"
+
+// createAside makes a file, which has a name only if a later process could use it.
+func (s *Server) createAside(due *merge.Aside) (*os.File, error) {
+	if dir, prefix := s.asidePrefix(due.Order); dir != "" && due.FromRing {
+		h := due.Hello
+		return os.CreateTemp(dir, prefix+fmt.Sprintf(asideLane, h.FirstBoard, h.Boards, h.Lane, h.Lanes))
+	}
+	file, err := os.CreateTemp(s.Dir, "aside")
 	if err != nil {
 		return nil, err
 	}
-	defer func() { _ = file.Close() }() // the mapping stays
 	if err := os.Remove(file.Name()); err != nil {
-		return nil, err
+		return nil, errors.Join(err, file.Close())
 	}
-	if _, err := file.Write(due.Data); err != nil {
-		return nil, err
+	return file, nil
+}
+
+// mapAside maps a file. release deletes it, unless the process is leaving its events to the next.
+func (s *Server) mapAside(file *os.File, bytes int64) (mapped []byte, release func(), err error) {
+	if mapped, err = unix.Mmap(int(file.Fd()), 0, int(bytes), unix.PROT_READ, unix.MAP_SHARED); err != nil {
+		return nil, nil, err
 	}
-	return unix.Mmap(int(file.Fd()), 0, int(due.Bytes), unix.PROT_READ, unix.MAP_SHARED)
+	s.shelved.Add(bytes)
+	s.asideFiles.Add(1)
+	return mapped, func() {
+		kept := s.feed.Frozen()
+		go func() {
+			if _ = unix.Munmap(mapped); !kept { // that fails only for what was never mapped
+				_ = os.Remove(file.Name()) // it may have no name, and otherwise goes with its fill
+			}
+			s.shelved.Add(-bytes)
+			s.asideFiles.Add(-1)
+		}()
+	}, nil
+}
+
+// recall implements Recall in merge.Config.
+func (s *Server) recall(fill model.Fill) (found []*merge.Recalled) {
+	dir, prefix := s.asidePrefix(fill)
+	entries, _ := os.ReadDir(dir) // there may be no folder
+	for _, entry := range entries {
+		r, path := new(merge.Recalled), filepath.Join(dir, entry.Name())
+		h := &r.Hello
+		if _, err := fmt.Sscanf(entry.Name(), prefix+asideLane, &h.FirstBoard, &h.Boards, &h.Lane, &h.Lanes); err != nil {
+			if strings.HasPrefix(entry.Name(), "aside-") {
+				_ = os.Remove(path) // it is from before a reboot, and otherwise goes with its fill
+			}
+		} else if err := s.readAside(path, r); err != nil {
+			slog.Warn("cannot read the packets that were kept on disk while a feeder lagged", "path", path, "error", err)
+		} else {
+			found = append(found, r)
+		}
+	}
+	return found
+}
+
+// readAside reads a file's packets. If its write was cut short, the rest are still in their ring.
+func (s *Server) readAside(path string, into *merge.Recalled) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }() // the mapping stays
+	bytes, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err
+	}
+	rest, release, err := s.mapAside(file, bytes)
+	if err != nil {
+		return err
+	}
+	err = ring.Guard(func() {
+		for len(rest) >= board.PacketHeadBytes {
+			_, body := board.Header(rest)
+			p, err := board.ParsePacket(rest[:min(board.HeaderBytes+body, len(rest))])
+			if err != nil || board.HeaderBytes+body > len(rest) {
+				return
+			}
+			into.Packets, rest = append(into.Packets, p), rest[board.HeaderBytes+body:]
+		}
+	})
+	if into.Release = release; err != nil || len(into.Packets) == 0 {
+		release()
+		return cmp.Or(err, io.ErrUnexpectedEOF)
+	}
+	return nil
 }

@@ -26,7 +26,11 @@ type directDriver struct {
 }
 
 func (p *piped) drive(firstBoard, boards uint16, ringBytes int) *directDriver {
-	d := &directDriver{driver: driver{feeder: &feeder{TB: p}, ring: ring.OnHeap(ringBytes)}}
+	return p.driveRing(firstBoard, boards, ring.OnHeap(ringBytes))
+}
+
+func (p *piped) driveRing(firstBoard, boards uint16, memory *ring.Ring) *directDriver {
+	d := &directDriver{driver: driver{feeder: &feeder{TB: p}, ring: memory}}
 	d.session = &session{
 		mu:     make(waitingLock, 1),
 		Server: p.server, ctx: p.Context(), hello: board.Hello{FirstBoard: firstBoard, Boards: boards, Lanes: 1},

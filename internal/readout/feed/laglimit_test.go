@@ -11,10 +11,13 @@ import (
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
+	"valmont.example/kestrel/internal/readout/buffer"
 	"valmont.example/kestrel/internal/readout/feed/merge"
+	"valmont.example/kestrel/internal/util/disk/disktest"
 )
 
 func TestALaggingFeederIsWaitedForWhileTheSpillHasRoom(t *testing.T) {
@@ -279,20 +282,74 @@ func TestEventsThatWereSetAsideAreNoDeadTimeAfterARestart(t *testing.T) {
 	})
 }
 
-func TestOpenBugARestartLosesThePacketsThatAreSetAside(t *testing.T) {
-	var lost bool
+// restartDuringALag has the readout restart 5 s into a lag of board 5, and reports whether board 4's events of that time survive.
+func restartDuringALag(t *testing.T, overTCP bool, secondBoot string) (whole bool) {
+	const steps = 50
 	withSpill(t, 1<<24, func(p *piped) {
-		p.server.Dir = p.TempDir()
-		prompt := p.promptFeeder(false)
+		dir, files := p.TempDir(), disktest.New()
+		begin := func(boot string) {
+			var err error
+			must(p, p.Close())
+			p.Buffer, err = buffer.Open(buffer.Config{Disk: files, Fill: 3, Start: p.fill.Start, Block: p.fill.Block, Depth: 2 * time.Second, SpillBytes: 1 << 24})
+			must(p, err)
+			p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics, Boot: boot, FillDir: func(ids.Fill) string { return dir }})
+			p.stopAt(0)
+		}
+		begin("first")
+		memory := ring.OnHeap(1 << 16)
+		var send func(packet []byte, beamNs int64, next uint64)
+		join := func() {
+			if overTCP {
+				c := p.connect(hello2(4, 1, 0, 1))
+				send = func(packet []byte, beamNs int64, next uint64) { c.send(append(packet, mark2(3, beamNs, next)...)) }
+				return
+			}
+			d := p.driveRing(4, 1, memory)
+			send = func(packet []byte, beamNs int64, next uint64) {
+				if packet != nil {
+					d.write(packet)
+				}
+				d.mark(beamNs, next)
+			}
+		}
+		join()
+		send(nil, 0, 0)
 		p.connect(hello2(5, 1, 0, 1), mark2(3, 0, 0))
-		for step := range uint64(50) {
+		for step := range uint64(steps) {
 			p.runFor(laggingStep)
-			prompt(step)
+			send(p.lagStep(4, step))
 		}
 		p.runFor(laggingStep)
-		files, err := os.ReadDir(p.server.Dir)
-		must(t, err)
-		lost = p.server.asideFiles.Load() > 0 && len(files) == 0
+		p.server.Freeze()
+		begin(secondBoot)
+		join()
+		lagging := p.connect(hello2(5, 1, 0, 1))
+		send(p.lagStep(4, steps))
+		whole = true
+		for step := range uint64(steps + 1) {
+			packet, beamNs, next := p.lagStep(5, step)
+			lagging.send(packet, mark2(3, beamNs, next))
+			p.wantHead(next)
+			whole = whole && strings.Count(p.boardsIn(next-lagStepEvents, next), "45") == lagStepEvents
+			p.Release(ids.Of(ids.Range{End: next}))
+		}
+		p.runFor(laggingStep)
+		if left, err := os.ReadDir(dir); err != nil || len(left) > 0 || p.server.shelved.Load() != 0 {
+			p.Errorf("%d files and %d bytes are left (%v)", len(left), p.server.shelved.Load(), err)
+		}
 	})
-	openbug.Expect(t, lost, "packets that are set aside have left their ring, and no later process can find their files")
+	return whole
+}
+
+func TestARestartKeepsARingsPacketsThatAreSetAside(t *testing.T) {
+	if !restartDuringALag(t, false, "first") {
+		t.Error("they are lost")
+	}
+	if restartDuringALag(t, false, "second") {
+		t.Error("files that were never synced are believed after a reboot")
+	}
+}
+
+func TestOpenBugARestartLosesATCPFeedersPacketsThatAreSetAside(t *testing.T) {
+	openbug.Expect(t, !restartDuringALag(t, true, "first"), "a feeder on TCP is told that those packets are taken, and may no longer have them")
 }

@@ -39,6 +39,10 @@ type Config struct {
 	MarkEvery time.Duration
 	// Dir is a folder on the spill's disk, for packets that must wait long for their marks or for a lagging feeder.
 	Dir string
+	// FillDir returns a folder on that disk which is deleted with a fill, and Boot names this run of the kernel. Without both,
+	// no later process finds the packets that are set aside.
+	FillDir func(fill ids.Fill) string
+	Boot    string
 	// AutoMasked is as in merge.Config.
 	AutoMasked ids.Set
 	Metrics    *telemetry.Set
@@ -97,6 +101,7 @@ func NewServer(c Config) *Server {
 	s := &Server{Config: c, changed: make(chan struct{}), populated: make(chan struct{})}
 	s.feed = merge.New(merge.Config{
 		FirstBoard: c.FirstBoard, Boards: c.Boards, Readout: surroundings{s}, Metrics: c.Metrics, AutoMasked: c.AutoMasked, SaveOutages: surroundings{s}.saveOutages,
+		Recall: s.recall,
 	})
 	s.clock.timers = map[*timer]struct{}{}
 	s.inbox = sync.OnceValues(func() (*ring.Reader, error) {

@@ -11,6 +11,7 @@ import (
 	"valmont.example/kestrel/internal/format/board"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/ring"
+	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/readout/buffer/eventindex"
 )
 
@@ -23,15 +24,20 @@ const mostAsideBytes = 32 << 20
 
 // Aside is some packets of one lane, which are to be copied to disk. It pins none of them, since the disk may hang.
 type Aside struct {
-	// Data is a copy of the packets' bytes, end to end.
+	// Data is a copy of the packets' messages, end to end.
 	Data []byte
 	// Bytes is their length together.
 	Bytes int64
+	// Order and Hello name their fill and lane. FromRing means that their feeder cannot send them again.
+	Order    model.Fill
+	Hello    board.Hello
+	FromRing bool
 
 	fill    *Fill
 	lane    *lane
 	packets []*eventindex.Batch
-	parts   []eventindex.Part
+	parts   []eventindex.Part // pinned only within DueAside
+	sizes   []int             // of their messages
 }
 
 // DueAside returns the next packets to set aside, of at most room bytes, or nil. The caller must call it at each tick for as
@@ -42,10 +48,14 @@ func (f *Fill) DueAside(room int64) *Aside {
 		return nil
 	}
 	defer (&eventindex.Batch{Parts: a.parts}).Unpin()
-	a.Data = make([]byte, 0, a.Bytes)
+	a.Data = make([]byte, a.Bytes)
 	err := ring.Guard(func() {
-		for _, part := range a.parts {
-			a.Data = append(a.Data, part.Data...)
+		rest := a.Data
+		for i, part := range a.parts {
+			p, size := a.packets[i], messageBytes(part)
+			head := board.PacketHead{Range: p.Range, Fill: f.Order.Number, StartUnixNs: f.Order.Start.UnixNano(), FirstNs: p.FirstNs, LastNs: p.LastNs}
+			copy(head.Lay(rest[:size], offsetsFromZero(part)[1:]), part.Data[part.Offsets[0]:])
+			rest, a.sizes = rest[size:], append(a.sizes, size)
 		}
 	})
 	if err != nil { // the ring has shrunk, and the feed's sweep refuses it
@@ -53,6 +63,23 @@ func (f *Fill) DueAside(room int64) *Aside {
 		return nil
 	}
 	return a
+}
+
+func recordBytes(part eventindex.Part) int {
+	return int(part.Offsets[len(part.Offsets)-1] - part.Offsets[0])
+}
+
+func messageBytes(part eventindex.Part) int {
+	return board.PacketBytes(len(part.Offsets)-1, recordBytes(part))
+}
+
+// offsetsFromZero copies a part's offsets, as they are if its data begins with its first record.
+func offsetsFromZero(part eventindex.Part) []uint32 {
+	offsets := slices.Clone(part.Offsets)
+	for i := range offsets {
+		offsets[i] -= part.Offsets[0]
+	}
+	return offsets
 }
 
 func (f *Fill) pinDue(room int64) *Aside {
@@ -63,13 +90,13 @@ func (f *Fill) pinDue(room int64) *Aside {
 		if len(waiting) == 0 || !f.maySetAside(l) || f.holdsUp(l, waiting[0]) <= asideAbove {
 			continue
 		}
-		a := &Aside{fill: f, lane: l}
+		a := &Aside{Order: f.Order, Hello: l.Hello, FromRing: !l.overTCP(), fill: f, lane: l}
 		for _, p := range waiting {
 			part := p.Parts[0]
 			if p.End > l.last.id || f.holdsUp(l, p) <= asideDownTo || part.Lease.IsCopy() || a.Bytes >= mostAsideBytes {
 				break
 			}
-			a.packets, a.parts, a.Bytes = append(a.packets, p), append(a.parts, part), a.Bytes+int64(len(part.Data))
+			a.packets, a.parts, a.Bytes = append(a.packets, p), append(a.parts, part), a.Bytes+int64(messageBytes(part))
 		}
 		if a.Bytes > room {
 			f.asideUntil = 0
@@ -118,11 +145,12 @@ func (a *Aside) Done(copied []byte, release func()) {
 	lease := a.packets[first].Parts[0].Lease.ForCopy(release)
 	defer lease.Unpin()
 	for i, p := range a.packets {
-		data := copied[:len(a.parts[i].Data)]
-		if copied = copied[len(data):]; waits(p) {
+		message := copied[:a.sizes[i]]
+		if copied = copied[len(message):]; waits(p) {
+			data := message[len(message)-recordBytes(p.Parts[0]):]
 			lease.Pin()
 			l.held -= inboxBytes(p)
-			offsets := slices.Clone(p.Parts[0].Offsets) // a ring's reader takes them back with the lease
+			offsets := offsetsFromZero(p.Parts[0]) // a ring's reader takes them back with the lease
 			p.Unpin()
 			p.Parts[0], l.asideTo = eventindex.Part{Offsets: offsets, Data: data, Lease: lease}, max(l.asideTo, p.End)
 		}

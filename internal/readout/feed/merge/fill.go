@@ -16,9 +16,12 @@ type Fill struct {
 	Order  model.Fill
 	Buffer *buffer.Buffer
 	feed   *Feed
+	// hasRecalled means that recalled was not empty at first. It never changes.
+	hasRecalled bool
 
 	mu       sync.Mutex
 	merger   merger
+	recalled []*Recalled // by their first IDs
 	standing standing
 	stop     stop
 	liveNs   int64 // the beam time of the newest event that the boards kept while no feeder was watching
@@ -43,10 +46,14 @@ func (feed *Feed) newFill(order model.Fill, buf *buffer.Buffer) *Fill {
 	resumed, _ := buf.Resumed()
 	// A start that seems to be far ahead means that the wall clock has been set back.
 	untilStart := min(max(order.Start.Sub(feed.config.Readout.Now()), 0), 2*model.StartLead)
-	return &Fill{
+	f := &Fill{
 		Order: order, Buffer: buf, feed: feed, moved: untilStart,
 		merger: merger{boards: feed.config.Boards, patience: buf.Depth() / 2, restarted: resumed || feed.config.Readout.Now().After(order.Start), head: head},
 	}
+	if resumed {
+		f.recall()
+	}
+	return f
 }
 
 func (f *Fill) readout() Readout { return f.feed.config.Readout }
@@ -115,6 +122,7 @@ func (f *Fill) retire(takenAfresh bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.close()
+	f.dropRecalled(board.MaxID)
 	if f.retired = true; !takenAfresh {
 		f.over = !f.feed.frozen.Load()
 		return
@@ -142,6 +150,7 @@ func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards in
 		return 0, 0
 	}
 	f.now += elapsed
+	f.dropRecalled(f.merger.head.NextID)
 	f.tickStop(elapsed)
 	f.Buffer.EndIfWhole()
 	f.advance(f.givesUpOnFeeders()) // what the other lanes have sent is part of the fill

@@ -129,6 +129,9 @@ func (st *Stream) Add(p board.Packet, lease *ring.Lease) {
 		packet.Unpin()
 		return
 	}
+	if lease.IsCopy() {
+		st.lane.asideTo = max(st.lane.asideTo, p.End)
+	}
 	st.lane.add(packet)
 	st.Fill.implyMark(st.lane)
 }
