@@ -6,12 +6,14 @@ The only driver died while its counter stood still. The readout was killed withi
 
 **Cause.** There were two. The note of the outage was written in the background, while the journal and the releases went past it. And a restarted readout noted nothing in a step that had released events, which the last half second before an outage often has.
 
-**Fix.** The note is written before the buffer takes a mark of a block that has events. A step after the journal's last mark is judged even if it has released events, since the feeder says that it joined later.
+**Fix.** The note is written before the buffer takes a mark, unless that ends an empty block. A step after the journal's last mark is judged even if it has released events, since the feeder says that it joined later.
 
 **What was weighed.** The dispatcher could keep the notes that it has heard, but it can die too, or not have heard. Waiting for the disk in every block would make an hour's outage cost thousands of writes. Empty blocks are not good anyway, so they do not wait.
 
+**What was wrong at first.** A block that was still empty did not wait either. The journal then reached the moment of joining, and the block got its events after the restart. The script showed that in 2 of 14 kills.
+
 **Tests.** `TestAnOutageIsSavedBeforeItsBlockCanBeGood`, `TestAnOutageJustAfterTheJournalsLastMarkIsNoted` and `TestMarksWaitUntilAnOutageIsOnDiskButOnlyOnceForAHungDisk`.
 
-**Cost.** After an outage, marks wait for two writes of the state file. Any other mark costs one test of a flag. If a driver and then the readout restart within half a second, a block can get the flaw for a gap of under 50 ms.
+**Cost.** After an outage, marks wait for two writes of the state file, or for one in each block if the feeder marks the gap in short steps. Any other mark costs one test of a flag. If a driver and then the readout restart within half a second, a block can get the flaw for a gap of under 50 ms.
 
 **Limit.** The beam comes first, so marks wait for at most a quarter of `readout_buffer`, and not for a disk that fails. A kill in that state can still lose the note.

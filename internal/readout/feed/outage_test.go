@@ -83,7 +83,7 @@ func TestAnOutageIsSavedBeforeItsBlockCanBeGood(t *testing.T) {
 		p.connect(hello2(0, 0, 0, 1), board.Encode(board.KindJoined, board.Mark{BeamNs: 3*hour + hour/2, Fill: 3}),
 			mark2(3, hour, 2), mark2(3, 2*hour, 2), mark2(3, 3*hour, 2), mark2(3, 3*hour+hour/2, 2), mark2(3, 3*hour+hour/2+10, 3), mark2(3, 3*hour+hour/2+20, 4))
 		p.runFor(time.Second)
-		if p.wantHead(4); !slices.Equal(savedAt, []int64{10, 3*hour + hour/2}) { // the empty blocks in between need not wait for the disk
+		if p.wantHead(4); !slices.Equal(savedAt, []int64{10, 3 * hour}) { // the empty blocks in between need not wait for the disk
 			t.Errorf("the outages were saved with the head at %v", savedAt)
 		}
 	})

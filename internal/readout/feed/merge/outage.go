@@ -80,12 +80,14 @@ func (f *Fill) noteOutage(s step) {
 }
 
 // saveOutages puts the notes on disk before the buffer takes a step, since the journal or a release could otherwise take a
-// restarted readout past an outage. A block that is still empty is not good anyway, so a long outage waits only twice.
+// restarted readout past an outage. A block that ends empty is not good anyway, so a long outage need wait only twice.
 func (f *Fill) saveOutages(s step) {
 	if !f.unsavedOutage || f.feed.config.SaveOutages == nil {
 		return
 	}
-	if first := f.Buffer.Boundaries(uint64(f.Buffer.Newest().BeamNs / int64(f.Order.Block))); len(first) > 0 && s.id > first[0] {
+	blockNs := int64(f.Order.Block)
+	first := f.Buffer.Boundaries(uint64(f.Buffer.Newest().BeamNs / blockNs))
+	if endsEmpty := s.beamNs%blockNs == 0 && len(first) > 0 && s.id == first[0]; !endsEmpty {
 		f.feed.config.SaveOutages()
 		f.unsavedOutage = false
 	}
