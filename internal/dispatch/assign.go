@@ -95,15 +95,20 @@ func (d *Dispatcher) next(now time.Duration, b *Builder) (queue, ids.Range) {
 	if whole := (ids.Range{End: d.DeferFrom}); d.DeferBacklog {
 		again, fresh = again.Within(whole), fresh.Within(whole)
 	}
-	switch old := (ids.Range{End: inMemory}); {
+	from, spilled := fromAgain, again
+	if len(again) == 0 {
+		from, spilled = fromFresh, fresh
+	}
+	switch {
 	case b.free() < timing.Depth || !d.planner.HasRoomForSpilled():
-	case len(again) == 0 && (len(fresh) == 0 || !old.Has(fresh[0].First)):
-	case d.spilledMustWait(now, b):
-		d.awaitsRoomUntil = now + awaitsRoomFor
-	case len(again) > 0:
-		return fromAgain, again[0]
+	case len(spilled) == 0 || from == fromFresh && spilled[0].First >= inMemory:
+	case !d.spilledMustWait(now, b):
+		return from, spilled[0]
 	default:
-		return fromFresh, fresh[0]
+		d.awaitsRoomUntil = now + awaitsRoomFor
+		if d.OnlySpilled && d.planner.FillIsStale(now) { // one event's result shows whether there is still no room
+			return from, ids.One(spilled[0].First)
+		}
 	}
 	return fromFresh, ids.Range{}
 }

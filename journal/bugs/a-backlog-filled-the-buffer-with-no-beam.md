@@ -12,6 +12,8 @@ The alarm `block_stalled` no longer counts a backlog that waits for a later fill
 
 **What was weighed.** Ending the clock as soon as the fill has ended is simpler. But events that no spill has taken hold up the stop and the next start, so on a site without spills those would have waited for stage two.
 
+**What was wrong at first.** Three schedules of the simulation never ended. Its idle builders do not tell of the buffer, so the dispatcher waited for ever on an old figure, which the clock had hidden. A real builder does tell, but only of a change. So after 10 s with no news, one event is built, and its result brings the fill.
+
 **Tests.** `TestAfterTheStopNoClockEndsTheWaitForRoom`, `TestALeftBacklogWaitsForRoomAfterTheNextFill` and `TestAStopReturnsWhileAFullBufferBlocksEveryBuilder`. `TestEventsInMemoryDoNotWaitForABufferThatIsNotEmptying` guards the limit.
 
 **Cost.** The backlog has only the spills' copy for longer. A calibration job that waits for the whole run to be built would wait until `fallback_after`.

@@ -62,6 +62,11 @@ func (pl *Planner) SpilledMustWaitAfterStop(sliceBytes int) bool {
 	return !fits
 }
 
+// FillIsStale reports whether no builder has told of the buffer for long, and no spilled slice is about to.
+func (pl *Planner) FillIsStale(now time.Duration) bool {
+	return now-pl.buffer.heard > waitInVain && pl.backlogs == 0
+}
+
 // NoRoomAfterStop reports whether such a fill's events must wait, however small the slice.
 func (pl *Planner) NoRoomAfterStop() bool {
 	return pl.config.BufferBytes > 0 && pl.buffer.latest >= pl.markAfterStop()
