@@ -184,6 +184,12 @@ func (f *Fill) isBeingSetAside(l *lane) bool {
 	return f.now < f.asideUntil && f.maySetAside(l) && (l.overTCP() || l.inMemory()[0].Fill() <= crowdedAbove)
 }
 
+// setAsideUpToStop reports whether a lane has packets on disk, and has reached the stop. Its ring then fills with events that are
+// of no fill, and those packets would report that as a lack of memory.
+func (f *Fill) setAsideUpToStop() bool {
+	return slices.ContainsFunc(f.merger.lanes, func(l *lane) bool { return l.asideTo > f.merger.head.NextID && f.reachedStop(l) })
+}
+
 // inMemory lists the lane's packets from the first that is not set aside.
 func (l *lane) inMemory() []*eventindex.Batch {
 	if len(l.packets) == 0 || !l.packets[0].Parts[0].Lease.IsCopy() {

@@ -146,7 +146,7 @@ func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards in
 	defer f.mu.Unlock()
 	f.followResumable()
 	f.followReadout()
-	if f.Buffer.SetHeldBack(f.Order.External && f.closed || f.holdsFeedersBack()); f.closed {
+	if f.Buffer.SetHeldBack(f.Order.External && f.closed || f.holdsFeedersBack() || f.setAsideUpToStop()); f.closed {
 		return 0, 0
 	}
 	f.now += elapsed
