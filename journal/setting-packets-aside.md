@@ -42,3 +42,11 @@ One of a readout's two feeders was paused for 10 s, at 2,000 events a second of 
 - During a lag, the prompt feeders' data is written to disk once more.
 - A hung feeder that stays connected holds up the beam for up to 30 s, in which the other readouts spill. That was already so at low rates, and for a feeder with a readout of its own.
 - Copies that the kernel has evicted are read by page faults. A disk that hangs just then can stall the readout's process.
+
+## Why it was undone
+
+Its tester found four regressions and two cases in which it did not work. [Most were mended](bugs/four-faults-of-setting-packets-aside.md), and the code is in the history up to the commit "Report no lack of memory for packets that are set aside up to a stop". With rings, none of that tester's scripts that we ran then had dead time, or lost a sound board.
+
+Two faults of TCP feeders were left, and no fix of them was tried. After a restart, a prompt feeder lost its waiting packets and then live beam, since it had been told that they were taken. And one with several lanes that reconnected during a lag lost 5,640 events' fragments, since the marks that it sent again counted as a backlog.
+
+Both cost sound boards where the old rule costs only the lagging one's, and no tester had seen the repairs, so the whole change was taken out. A next attempt could begin with rings alone.

@@ -58,10 +58,8 @@ type taking struct {
 func newIntake(env node.Env) *intake {
 	in := &intake{Env: env, lacked: loadLacked(env.Dir), boards: feed.NewServer(feed.Config{
 		FirstBoard: env.Node.FirstBoard, Boards: env.Node.Boards, MemoryBytes: env.Site.MemoryBytes(env.Node), Dir: env.Dir, Metrics: env.Metrics,
-		MarkEvery: timing.MarkEvery(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer), AutoMasked: autoMasked(env),
-		Boot: node.ThisBoot().ID,
+		MarkEvery: timing.MarkEvery(len(env.Site.Of(site.Readout)), env.Site.ReadoutBuffer),
 	})}
-	in.boards.FillDir = in.fillDir
 	in.program = &boardProgram{Env: env, feeders: in.boards, hindrance: &model.Obstacle{Cause: "its board program is being checked"}}
 	in.taking.Store(new([]taking))
 	found, err := os.ReadDir(env.Dir)
@@ -69,17 +67,6 @@ func newIntake(env node.Env) *intake {
 		return err != nil || slices.ContainsFunc(found, func(e os.DirEntry) bool { return e.Name() == fmt.Sprintf(fillFolder, fill) })
 	}
 	return in
-}
-
-// autoMasked returns the readout's boards that the site's policy may mask.
-func autoMasked(env node.Env) (boards ids.Set) {
-	if policy := env.Site.AutoMask; policy != nil {
-		boards.Add(ids.Range{First: uint64(env.Node.FirstBoard), End: uint64(env.Node.FirstBoard + env.Node.Boards)})
-		for _, never := range policy.Never {
-			boards.Remove(ids.One(uint64(never)))
-		}
-	}
-	return boards
 }
 
 // serve takes feeders, and keeps the board program running, until ctx ends.

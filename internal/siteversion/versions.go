@@ -142,8 +142,6 @@ var Steps = []Step{
 
 			"proto/wire": "Builders stand by for readouts too. A readout passes grants on to a former holder of its place, and its status may end with the IDs that wait for that holder.",
 
-			"readout/feed": "A fill's folder may have files of a ring's packets that wait for a lagging feeder. The previous program ignores them, so they are not gated.",
-
 			"readout/follower": "A readout saves where it ended the fill that it has let go last, and whether it has lost its place. The previous program ignores that.",
 
 			"site/scenario": "A run's scenario has the checksums of its signal files.",

@@ -9,3 +9,5 @@ A pause of 10 s in one of two feeders made all events of that time incomplete, a
 **Fix.** The waiting packets are [set aside on the spill's disk](../setting-packets-aside.md), which also has the cost.
 
 **Tests.** `laglimit_test.go` in `internal/readout/feed`. `TestALaggingFeederIsWaitedForUntilAnUnmaskBegins` required the readout to go on without the lagging feeder after the unmask. Unless the readout is hurried, it now requires those events to have that feeder's board too.
+
+**Open again.** That fix [was undone](../setting-packets-aside.md#why-it-was-undone). Its tests went with it, and `TestALaggingFeederIsWaitedForWhileTheSpillHasRoom` is an expected failure once more.

@@ -15,4 +15,8 @@
 
 With the third fix, those events were judged, but lacked the prompt feeders' boards, where they used to lack only the lagging one's. So a ring's files now have names in the fill's folder, and hold whole packets. The next process gives them to the lane as marks cover them (`TestARestartKeepsARingsPacketsThatAreSetAside`). They are still not synced. A checksum would mean reading up to 30 s of beam at the start, so the name has the kernel's boot ID instead. The previous program ignores the files, and deletes them with the fill.
 
-**Still open.** A TCP feeder's files are not read again, since its packets come before their marks and it may send any part of them twice. If its ring no longer has them, they are lost (`TestOpenBugARestartLosesATCPFeedersPacketsThatAreSetAside`). That has not been tried. We kept the fix, because this takes two faults and the old loss took one.
+## A fifth, and the end of it
+
+A stop during a lag made up to 1,171 events dead time. The prompt ring filled with events from after the stop, and the copies reported that as a lack of memory. Calling the readout paced in that state left all 7,500 events whole, in two runs.
+
+A TCP feeder's packets were still lost in a restart, and after a reconnection of several lanes. So setting aside [was undone](../setting-packets-aside.md#why-it-was-undone), with all the fixes and tests that are named here.

@@ -1,6 +1,6 @@
 # Three losses at the readouts that remain
 
-A review of the known issues listed these three as limits with no failed attempt behind them. The last [has since been fixed](a-lagging-feeder-lost-its-fragments.md). The other two cannot be, under the present promises.
+A review of the known issues listed these three as limits with no failed attempt behind them. A cure for the last [was built and undone](../setting-packets-aside.md#why-it-was-undone). The other two cannot be, under the present promises.
 
 ## A late stop leaves an incomplete tail
 
@@ -40,7 +40,7 @@ Whole events at a lag of L need room for L seconds of all other boards' data, so
 
 This was designed, and not tried. The prompt feeders' packets could wait on the spill's disk. They would have to be synced and recovered there, or a short restart would lose what it now keeps. That needs a second kind of spill file. Giving such a feeder a readout of its own has the same effect.
 
-**Test.** `TestALaggingFeederIsWaitedForWhileTheSpillHasRoom`, which now passes.
+**Test.** `TestALaggingFeederIsWaitedForWhileTheSpillHasRoom`, an expected failure.
 
 ## A second reading
 

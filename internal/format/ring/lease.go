@@ -16,7 +16,7 @@ type Reader struct {
 	mu     sync.Mutex
 	leases []*Lease // oldest first
 	next   uint64   // the position after the newest
-	former []*Lease // from before the driver began the ring afresh, or of copies
+	former []*Lease // from before the driver began the ring afresh
 	spares spares
 }
 
@@ -26,7 +26,6 @@ type Lease struct {
 	at, next uint64
 	users    atomic.Int32
 	offsets  []uint32 // of its packet, if it was lent by Next
-	release  func()   // of a copy; see ForCopy
 	// Reserved means that this process is the ring's writer, and so can wait for room.
 	Reserved bool
 }
@@ -136,32 +135,9 @@ func (l *Lease) Pin() { l.users.Add(1) }
 // Unpin takes a user away.
 func (l *Lease) Unpin() {
 	if l.users.Add(-1) == 0 {
-		if l.reader.sweep(); l.IsCopy() {
-			l.release()
-		}
+		l.reader.sweep()
 	}
 }
-
-// ForCopy returns a lease for a copy of messages that lies outside the ring, and so does not hold up its tail. release is
-// called when the new lease has lost its last user.
-func (l *Lease) ForCopy(release func()) *Lease {
-	lease := l.reader.LendCopy(release)
-	lease.Reserved = l.Reserved
-	return lease
-}
-
-// LendCopy is ForCopy for messages that have left the ring already.
-func (r *Reader) LendCopy(release func()) *Lease {
-	lease := &Lease{reader: r, release: release}
-	lease.users.Store(1)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.former = append(r.former, lease)
-	return lease
-}
-
-// IsCopy reports whether ForCopy or LendCopy made the lease.
-func (l *Lease) IsCopy() bool { return l.release != nil }
 
 // Renew replaces a reserved lease that holds up the tail with a new lease at the head, and moves data to the new
 // lease's room. It needs no spare room in the ring. It changes nothing and returns nil if the lease is not the oldest,
@@ -181,13 +157,7 @@ func (l *Lease) Renew(data []byte) ([]byte, *Lease) {
 }
 
 // Fill returns the share of the ring from the lease to the head, which the writer cannot reuse while the lease is held.
-// A copy is older than all that the ring holds, so it has the fill of the whole ring.
-func (l *Lease) Fill() float64 {
-	if l.IsCopy() {
-		return l.reader.Fill()
-	}
-	return l.reader.fillFrom(l.at)
-}
+func (l *Lease) Fill() float64 { return l.reader.fillFrom(l.at) }
 
 // RingBytes is the size of the lease's ring.
 func (l *Lease) RingBytes() uint64 { return l.reader.ring.Size() }

@@ -26,11 +26,7 @@ type directDriver struct {
 }
 
 func (p *piped) drive(firstBoard, boards uint16, ringBytes int) *directDriver {
-	return p.driveRing(firstBoard, boards, ring.OnHeap(ringBytes))
-}
-
-func (p *piped) driveRing(firstBoard, boards uint16, memory *ring.Ring) *directDriver {
-	d := &directDriver{driver: driver{feeder: &feeder{TB: p}, ring: memory}}
+	d := &directDriver{driver: driver{feeder: &feeder{TB: p}, ring: ring.OnHeap(ringBytes)}}
 	d.session = &session{
 		mu:     make(waitingLock, 1),
 		Server: p.server, ctx: p.Context(), hello: board.Hello{FirstBoard: firstBoard, Boards: boards, Lanes: 1},

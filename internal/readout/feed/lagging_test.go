@@ -80,8 +80,8 @@ func TestARingThatFillsWithEventsPastTheStopIsNoReasonToGoOnWithoutAFeeder(t *te
 	})
 }
 
-// Board 4's feeder writes a ring and is masked. Board 5's feeder lags by more than that ring can bear, so a readout
-// that is hurried must go on without one of them once board 4 is unmasked. It has heard of the unmask all along.
+// Board 4's feeder writes a ring and is masked. Board 5's feeder lags by more than that ring can bear, so the readout
+// must go on without one of them once board 4 is unmasked. It has heard of the unmask all along.
 func TestALaggingFeederIsWaitedForUntilAnUnmaskBegins(t *testing.T) {
 	const events, unmaskAt, ringEvents = 120, 60, 20
 	for _, c := range []struct {
@@ -106,19 +106,15 @@ func TestALaggingFeederIsWaitedForUntilAnUnmaskBegins(t *testing.T) {
 					}
 					p.runFor(laggingStep)
 				}
-				head, whole := uint64(events), uint64(unmaskAt)
-				if !c.hurried { // the ring's packets are set aside, so the wait goes on
-					head, whole = events-c.lag, events-c.lag
-				}
-				p.wantHead(head)
-				var withBoard5 uint64
-				p.read(0, whole, func(id uint64, record []byte) {
+				p.wantHead(events)
+				var withBoard5 int
+				p.read(0, unmaskAt, func(id uint64, record []byte) {
 					if bytes.HasSuffix(record, fragmentOf(id, 5)) {
 						withBoard5++
 					}
 				})
-				if dead := p.read(0, head, func(uint64, []byte) {}); withBoard5 != whole || len(dead) > 0 {
-					t.Errorf("%d of the first %d events have board 5, and the events %v are dead time", withBoard5, whole, dead)
+				if dead := p.read(0, events, func(uint64, []byte) {}); withBoard5 != unmaskAt || len(dead) > 0 {
+					t.Errorf("%d of the %d events before the unmask have board 5, and the events %v are dead time", withBoard5, unmaskAt, dead)
 				}
 			})
 		})

@@ -37,15 +37,9 @@ type Config struct {
 	MemoryBytes int64
 	// MarkEvery is how often feeders are asked to mark, or 0.
 	MarkEvery time.Duration
-	// Dir is a folder on the spill's disk, for packets that must wait long for their marks or for a lagging feeder.
-	Dir string
-	// FillDir returns a folder on that disk which is deleted with a fill, and Boot names this run of the kernel. Without both,
-	// no later process finds the packets that are set aside.
-	FillDir func(fill ids.Fill) string
-	Boot    string
-	// AutoMasked is as in merge.Config.
-	AutoMasked ids.Set
-	Metrics    *telemetry.Set
+	// Dir is a folder on the spill's disk, for packets that must wait long for their marks.
+	Dir     string
+	Metrics *telemetry.Set
 	// BeforeMark is called when a mark has come, with no lock held. It may call Tick, and it may be nil.
 	BeforeMark func()
 	// StopOf is called before each mark. It returns the block at which the fill stops, and whether a mark may follow
@@ -73,14 +67,11 @@ type Server struct {
 	feed     *merge.Feed
 	clock    clock
 	accepted atomic.Uint64
-	shelved  atomic.Int64 // the bytes on their shelves, and those that are set aside
+	shelved  atomic.Int64 // the bytes on their shelves
 	arriving atomic.Int64 // the packets that have room in the inbox, and are not in a lane yet
 	// inbox is the ring into which TCP feeders' packets are read.
 	inbox     func() (*ring.Reader, error)
 	populated chan struct{}
-
-	settingAside atomic.Bool
-	asideFiles   atomic.Int64
 
 	mu      sync.Mutex
 	changed chan struct{}
@@ -99,10 +90,7 @@ type Server struct {
 // NewServer returns a server with no run.
 func NewServer(c Config) *Server {
 	s := &Server{Config: c, changed: make(chan struct{}), populated: make(chan struct{})}
-	s.feed = merge.New(merge.Config{
-		FirstBoard: c.FirstBoard, Boards: c.Boards, Readout: surroundings{s}, Metrics: c.Metrics, AutoMasked: c.AutoMasked, SaveOutages: surroundings{s}.saveOutages,
-		Recall: s.recall,
-	})
+	s.feed = merge.New(merge.Config{FirstBoard: c.FirstBoard, Boards: c.Boards, Readout: surroundings{s}, Metrics: c.Metrics, SaveOutages: surroundings{s}.saveOutages})
 	s.clock.timers = map[*timer]struct{}{}
 	s.inbox = sync.OnceValues(func() (*ring.Reader, error) {
 		memory, err := ring.Private(c.MemoryBytes)
@@ -286,7 +274,6 @@ func (s *Server) Serve(ctx context.Context, listeners ...net.Listener) {
 func (s *Server) Tick(elapsed time.Duration) {
 	s.clock.tick(elapsed)
 	s.sweepRings()
-	s.setAside()
 	s.feed.Tick(elapsed)
 }
 

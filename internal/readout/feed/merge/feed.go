@@ -51,12 +51,8 @@ type Config struct {
 	FirstBoard, Boards int
 	Readout            Readout
 	Metrics            *telemetry.Set
-	// AutoMasked has the boards that the site masks by itself once they are missing.
-	AutoMasked ids.Set
 	// SaveOutages returns once a restart would find what NoteOutage has been told. It may be nil.
 	SaveOutages func()
-	// Recall returns what an earlier process has set aside of a fill. It may be nil.
-	Recall func(fill model.Fill) []*Recalled
 }
 
 // Feed is one readout process's state, for all the fills that it takes. It is safe for concurrent use.
@@ -110,9 +106,6 @@ func (feed *Feed) Take(orders []model.Fill, buffers []*buffer.Buffer) {
 // Freeze stops all freeing of the feeders' rings, whatever the buffers give back from now on, so that the next process
 // finds their contents. A readout calls it before it closes the buffers of fills that are not over.
 func (feed *Feed) Freeze() { feed.frozen.Store(true) }
-
-// Frozen reports whether Freeze has been called.
-func (feed *Feed) Frozen() bool { return feed.frozen.Load() }
 
 // Tick tells the feed for how long the process has run since the last Tick. All patience with feeders is counted in
 // this time, so a feeder is not blamed for a pause of the readout. Tick should be called about ten times a second, or more.

@@ -150,9 +150,6 @@ func (f *Feeder) readRing(st *Stream, beamNs int64, below uint64) {
 		if p.lease == nil {
 			break
 		}
-		if p.StartUnixNs == start {
-			f.takeRecalled(st, p.First)
-		}
 		of, fresh, err := f.Check(&p.PacketHead)
 		if beamNs > 0 && (p.Fill == number) != (p.StartUnixNs == start) {
 			err = board.Refuse(board.CodeMalformed, "the packet of the events %v is of run %d with the start %d, but run %d has the start %d", p.Range, p.Fill, p.StartUnixNs, number, start)
@@ -165,7 +162,7 @@ func (f *Feeder) readRing(st *Stream, beamNs int64, below uint64) {
 			p.lease.Unpin()
 		}
 	}
-	if f.takeRecalled(st, below); st.checker.filled.id < below {
+	if st.checker.filled.id < below {
 		f.ring.starve(f.feed.config.Readout.Now(), beamNs, st.Fill.Buffer.Lag(beamNs), st.Fill.Buffer.Depth()/2)
 	}
 }

@@ -16,22 +16,18 @@ type Fill struct {
 	Order  model.Fill
 	Buffer *buffer.Buffer
 	feed   *Feed
-	// hasRecalled means that recalled was not empty at first. It never changes.
-	hasRecalled bool
 
 	mu       sync.Mutex
 	merger   merger
-	recalled []*Recalled // by their first IDs
 	standing standing
 	stop     stop
 	liveNs   int64 // the beam time of the newest event that the boards kept while no feeder was watching
-	// unsavedOutage means that a restart may forget an outage which no lost ID shows.
-	unsavedOutage bool
-	// These times are sums of ticks.
+	// These two times are sums of ticks.
 	now   time.Duration // how long the process has had this fill
 	moved time.Duration // when the head last moved
-	// Until asideUntil, the disk counts as keeping up with the packets that are set aside.
-	asideUntil time.Duration
+
+	// unsavedOutage means that a restart may forget an outage which no lost ID shows.
+	unsavedOutage bool
 
 	hadRing   bool // a feeder with a ring has joined
 	confirmed bool // the fill has been allowed to take a mark
@@ -46,14 +42,10 @@ func (feed *Feed) newFill(order model.Fill, buf *buffer.Buffer) *Fill {
 	resumed, _ := buf.Resumed()
 	// A start that seems to be far ahead means that the wall clock has been set back.
 	untilStart := min(max(order.Start.Sub(feed.config.Readout.Now()), 0), 2*model.StartLead)
-	f := &Fill{
+	return &Fill{
 		Order: order, Buffer: buf, feed: feed, moved: untilStart,
 		merger: merger{boards: feed.config.Boards, patience: buf.Depth() / 2, restarted: resumed || feed.config.Readout.Now().After(order.Start), head: head},
 	}
-	if resumed {
-		f.recall()
-	}
-	return f
 }
 
 func (f *Fill) readout() Readout { return f.feed.config.Readout }
@@ -76,9 +68,9 @@ func (f *Fill) pressed() bool {
 
 // runsOutOfRoom reports whether a lane will lose events if it goes on waiting for the others. A board that writes a ring
 // cannot be held back. A feeder on TCP can while another catches up, and for longer if it is sending a backlog itself.
-// Neither loses any while its packets are set aside. What a lane loses is no event of the fill if the lane is masked, or is past the stop.
+// What a lane loses is no event of the fill if the lane is masked, or is past the stop.
 func (f *Fill) runsOutOfRoom(l *lane) bool {
-	return !l.masked && l.ahead() && !f.reachedStop(l) && !f.isBeingSetAside(l) && (!l.overTCP() || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
+	return !l.masked && l.ahead() && !f.reachedStop(l) && (!l.packets[0].Parts[0].Lease.Reserved || !l.marks[0].backlog && f.now-f.moved >= f.merger.patience)
 }
 
 // advance gives the buffer every mark that the lanes have reached, and closes the fill if it has ended. If the fill is
@@ -112,7 +104,7 @@ func (f *Fill) close() {
 	f.closed = true
 	for _, l := range f.merger.lanes {
 		l.dropBelow(board.MaxID)
-		l.marks, l.asideTo, l.taken = nil, 0, mark{}
+		l.marks = nil
 	}
 }
 
@@ -122,7 +114,6 @@ func (f *Fill) retire(takenAfresh bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.close()
-	f.dropRecalled(board.MaxID)
 	if f.retired = true; !takenAfresh {
 		f.over = !f.feed.frozen.Load()
 		return
@@ -146,11 +137,10 @@ func (f *Fill) tick(elapsed time.Duration) (still time.Duration, silentBoards in
 	defer f.mu.Unlock()
 	f.followResumable()
 	f.followReadout()
-	if f.Buffer.SetHeldBack(f.Order.External && f.closed || f.holdsFeedersBack() || f.setAsideUpToStop()); f.closed {
+	if f.Buffer.SetHeldBack(f.Order.External && f.closed || f.holdsFeedersBack()); f.closed {
 		return 0, 0
 	}
 	f.now += elapsed
-	f.dropRecalled(f.merger.head.NextID)
 	f.tickStop(elapsed)
 	f.Buffer.EndIfWhole()
 	f.advance(f.givesUpOnFeeders()) // what the other lanes have sent is part of the fill

@@ -63,10 +63,9 @@ func (st *Stream) FoundNoRoom() (roomWillCome bool) {
 	st.Fill.mu.Lock()
 	defer st.Fill.mu.Unlock()
 	l := st.lane
-	waiting := l.inMemory()
-	if len(l.marks) == 0 || len(waiting) == 0 {
+	if len(l.marks) == 0 || len(l.packets) == 0 {
 		return st.feeds() && st.Fill.holdsFeedersBack() && st.Fill.Buffer.OldestAge() > 0
 	}
-	l.crampedTo = max(l.crampedTo, waiting[0].End)
+	l.crampedTo = max(l.crampedTo, l.packets[0].End)
 	return true
 }

@@ -80,11 +80,6 @@ type lane struct {
 	emptyAt time.Time
 	// Before heldUpUntil, the lane's ring may be full because the lane has waited for its unmask, which is not the site's fault.
 	heldUpUntil time.Time
-	// asideTo is the end of the packets that are set aside, and taken the newest mark that has no others before it.
-	asideTo uint64
-	taken   mark
-	// sentNs is the time of the newest mark of its present connection.
-	sentNs int64
 	// maskedBoards counts the lane's boards that are masked.
 	maskedBoards int
 }
@@ -188,7 +183,7 @@ func (l *lane) dropStrays(r ids.Range) {
 // dropEarlierDeal frees the inbox of the packets that lie beyond the present deal, and reports whether there were any. They
 // cannot be marked, and so not spilled, and their feeder is about to send them again.
 func (l *lane) dropEarlierDeal() bool {
-	at := sort.Search(len(l.packets), func(i int) bool { return l.packets[i].First >= max(l.dealtTo, l.asideTo) })
+	at := sort.Search(len(l.packets), func(i int) bool { return l.packets[i].First >= l.dealtTo })
 	if at == len(l.packets) || !l.packets[at].Parts[0].Lease.Reserved {
 		return false
 	}
@@ -217,7 +212,7 @@ func (l *lane) dropFrom(at int, nextID uint64) {
 		l.held -= inboxBytes(p)
 		p.Unpin()
 	}
-	l.packets, l.nextID, l.asideTo = slices.Delete(l.packets, at, len(l.packets)), nextID, min(l.asideTo, nextID)
+	l.packets, l.nextID = slices.Delete(l.packets, at, len(l.packets)), nextID
 }
 
 // drop notes a packet that found no room.
@@ -228,16 +223,12 @@ func (l *lane) drop(r ids.Range) {
 // ahead reports whether the lane has filled half of its ring while waiting for other lanes. Those lanes need the other
 // half to catch up.
 func (l *lane) ahead() bool {
-	if len(l.marks) == 0 {
-		return false
-	}
-	waiting := l.inMemory()
-	return len(waiting) > 0 && l.fill(waiting[0]) > 0.5
+	return len(l.marks) > 0 && len(l.packets) > 0 && l.fill(l.packets[0]) > 0.5
 }
 
 // inboxBytes is how much of the inbox a packet of a lane takes.
 func inboxBytes(p *eventindex.Batch) int64 {
-	if lease := p.Parts[0].Lease; !lease.Reserved || lease.IsCopy() {
+	if !p.Parts[0].Lease.Reserved {
 		return 0
 	}
 	return int64(p.Bytes())

@@ -20,7 +20,7 @@ type step struct {
 	// dropped is the IDs of which some part arrived and found no room. Each may also be in a batch, in overflow, or
 	// lost.
 	dropped ids.Set
-	// skips is the IDs that a lane has gone past since its feeder began sending, and that no other lane of the same boards has either.
+	// skips is the IDs that a lane has gone past, and that no other lane of the same boards has either.
 	skips []skip
 }
 
@@ -77,7 +77,7 @@ func (m *merger) join(h board.Hello) (joined *lane, displaced []*lane) {
 		if joined.early || joined.masked && joined.lead > m.patience { // its clock may have been put right
 			m.unmark(joined)
 		}
-		joined.from, joined.taken, joined.sentNs = board.MaxID, mark{}, 0
+		joined.from = board.MaxID
 		return joined, displaced
 	}
 	joined = &lane{Hello: h, from: board.MaxID, late: m.short}
@@ -366,7 +366,7 @@ func (m *merger) gather(s *step) {
 		}
 		first = r.End
 		for _, l := range lacking {
-			if !l.late && r.First >= l.from && !slices.Contains(fed, l.FirstBoard) {
+			if !l.late && !slices.Contains(fed, l.FirstBoard) {
 				s.skips = append(s.skips, skip{r, l})
 			}
 		}

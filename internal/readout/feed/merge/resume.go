@@ -53,7 +53,7 @@ func (st *Stream) Status() board.Status {
 	st.Fill.mu.Lock()
 	defer st.Fill.mu.Unlock()
 	status := st.Fill.status()
-	if st.Fill.addTaken(&status, st.lane); st.mayResume() {
+	if st.mayResume() {
 		status.Ended = 0
 	}
 	return status

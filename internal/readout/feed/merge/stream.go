@@ -129,9 +129,6 @@ func (st *Stream) Add(p board.Packet, lease *ring.Lease) {
 		packet.Unpin()
 		return
 	}
-	if lease.IsCopy() {
-		st.lane.asideTo = max(st.lane.asideTo, p.End)
-	}
 	st.lane.add(packet)
 	st.Fill.implyMark(st.lane)
 }
@@ -160,7 +157,6 @@ func (st *Stream) mark(m mark) {
 	st.Fill.mu.Lock()
 	defer st.Fill.mu.Unlock()
 	if st.invited = st.invited && !m.end; st.feeds() {
-		st.lane.sentNs = m.beamNs
 		st.Fill.take(st.lane, m)
 	}
 }
