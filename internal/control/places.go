@@ -97,7 +97,7 @@ func (l *leader) showsCables(m ledger.Member, beat *nodeapi.Heartbeat) bool {
 	var had int64
 	if m.Place.OnTrial {
 		last := l.roster.pulses([]ledger.Member{m})[0]
-		if last.Heartbeat == nil || !last.Heartbeat.Node.SameAddress(beat.Node) || last.Boot != beat.Boot {
+		if last.Heartbeat == nil || !last.Node.SameAddress(beat.Node) || last.Boot != beat.Boot {
 			return beat.Fed
 		}
 		had = last.Metrics.Counters["bytes_in"]
