@@ -9,6 +9,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/monitor/changes"
 	"valmont.example/kestrel/internal/monitor/histograms"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -131,7 +132,14 @@ func (l *leader) saveHistograms() {
 
 // checkContents holds the histograms that have alarms against their references, in every run whose counts grow.
 func (l *leader) checkContents() {
-	growth, runs := l.histograms.TakeGrowth(), map[ids.Run]model.RunInfo{}
+	for growth := range l.histograms.TakeGrowth() {
+		l.checkBacklog(growth)
+	}
+	l.monitor.CheckContents(l.histograms.WithAlarms, time.Now())
+}
+
+func (l *leader) checkBacklog(growth []changes.Growth) {
+	runs := map[ids.Run]model.RunInfo{}
 	for i := range growth {
 		g := &growth[i]
 		if _, known := runs[g.Run]; !known {
@@ -147,7 +155,6 @@ func (l *leader) checkContents() {
 		}
 	}
 	l.monitor.CheckBacklog(growth, time.Now())
-	l.monitor.CheckContents(l.histograms.WithAlarms, time.Now())
 }
 
 func (l *leader) askHistograms(_ caller, question nodeapi.HistogramQuestion) (nodeapi.HistogramAnswer, error) {

@@ -237,3 +237,23 @@ func TestAChangeThatDrainsAtOnceInThePresentRunIsShown(t *testing.T) {
 		t.Error("the alarm outlasts the repair")
 	}
 }
+
+// raisesAtOnce reports whether a backlog with these cells and 100 events a second raises the alarm, if it arrives as one sum.
+func raisesAtOnce(t *testing.T, seconds uint64, cells ...uint64) bool {
+	r, g := newRig(t), massGrowth(12, 0, seconds, 1)
+	g.Cells, g.Reference = cells, &model.ReferenceHistogram{Run: 1, Events: 5000, Cells: []uint64{0, 5000, 0, 0}}
+	r.CheckBacklog([]changes.Growth{g}, r.now)
+	return r.drain(60, nil)
+}
+
+func TestABurstInABacklogThatArrivesAtOnceRaisesNothing(t *testing.T) {
+	if raisesAtOnce(t, 22, 0, 2200, 1700, 0) {
+		t.Error("a burst of further entries raises the alarm")
+	}
+	if raisesAtOnce(t, 22, 0, 1700, 500, 0) {
+		t.Error("entries that moved for five seconds raise the alarm")
+	}
+	if !raisesAtOnce(t, 60, 0, 4000, 2000, 0) {
+		t.Error("entries that moved for twenty seconds raise no alarm")
+	}
+}

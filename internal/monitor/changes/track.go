@@ -153,13 +153,14 @@ func (t *track) advance(h model.Histogram, at Moment) (learnt bool) {
 		if at.Time.Sub(w.began) < span-Period/2 && byBeam == 0 || byEvents == 0 {
 			continue
 		}
-		periods := max(min(byBeam, byEvents), 1) // a backlog can bring several at once
 		t.judged = at.Time
 		counts, usual, against := t.between(w, h), t.usual, Finding{Histogram: t.Name, Length: length}
 		if r := h.Reference; r != nil {
 			usual, against.Reference = t.between(&window{}, model.Histogram{Events: r.Events, Cells: r.Cells}), r.Run
 		}
 		verdicts, common := t.compare(counts, usual)
+		// A backlog can bring several periods at once.
+		periods := func(row int) int { return t.periodsThatDiffer(counts, usual, row, max(min(byBeam, byEvents), 1)) }
 		switch {
 		case h.Reference != nil:
 			t.note(w, verdicts, against, periods)
@@ -195,9 +196,9 @@ func (t *track) between(w *window, h model.Histogram) sample {
 	return s
 }
 
-// note turns a window's verdicts into findings, and reports whether all rows were as usual. The window counts as
-// that many periods.
-func (t *track) note(w *window, verdicts []verdict, template Finding, periods int) (calm bool) {
+// note turns a window's verdicts into findings, and reports whether all rows were as usual. periods says how
+// many the window counts as, for a row that differs.
+func (t *track) note(w *window, verdicts []verdict, template Finding, periods func(row int) int) (calm bool) {
 	for row, v := range verdicts {
 		found := t.Found[row]
 		switch {
@@ -206,7 +207,7 @@ func (t *track) note(w *window, verdicts []verdict, template Finding, periods in
 			if !going {
 				s.since = w.before // the change may have begun too late in the last window to show in it
 			}
-			s.windows += periods
+			s.windows += periods(row)
 			if w.streaks[row] = s; found == nil && s.windows >= persistence {
 				found = &Finding{Since: s.since, Length: template.Length}
 				t.Found[row] = found

@@ -12,6 +12,7 @@ package histograms
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"maps"
 	"sync"
@@ -22,7 +23,6 @@ import (
 
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
-	"valmont.example/kestrel/internal/monitor/changes"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/selection/menu"
@@ -67,7 +67,8 @@ type Book struct {
 	uses              uint64              // counts the uses of runs and pages
 	references        map[ids.Run]ids.Run // as they are stored; read with sizes
 	referencesChanged bool
-	growth            map[growthKey]*changes.Growth
+	growth            map[growthKey]*growth
+	cells             scratch
 
 	// changing guards changes. It is held only briefly, since every commit takes it.
 	changing sync.Mutex
@@ -127,7 +128,7 @@ func (c Changes) Committed() {
 func NewBook(c Config) *Book {
 	return &Book{
 		config: c, keptBytes: KeptBytes, declared: lru.New(mostDeclared), families: map[string]familyRecord{},
-		runs: map[ids.Run]*run{}, growth: map[growthKey]*changes.Growth{},
+		runs: map[ids.Run]*run{}, growth: map[growthKey]*growth{},
 	}
 }
 
@@ -285,14 +286,21 @@ func (b *Book) loadFor(p *reportedPart) (err error) {
 	return err
 }
 
-// merge leaves out the counts of a histogram that was taken out of its menu before any had arrived.
+// merge leaves out the counts of a form that neither the run nor this leader knows.
 func (b *Book) merge(p reportedPart, now time.Time) (err error) {
 	r, given := p.to, form{Family: p.declared.family, Given: p.declared.given}
 	r.reach[given.Family] = max(r.reach[given.Family], p.Blocks.End)
+	unknown := 0
 	for _, e := range p.entries {
 		spec := p.declared.specs[e.ID]
 		if r.forms[e.ID] == nil && spec == nil {
-			continue
+			former := b.formerDeclaration(p.Menu, e.ID)
+			if former == nil {
+				unknown++
+				continue
+			}
+			r.place(e.ID, former.specs[e.ID])
+			r.forms[e.ID].Family, r.forms[e.ID].Given = former.family, former.given
 		} else if r.forms[e.ID] == nil {
 			r.place(e.ID, spec)
 		}
@@ -301,10 +309,13 @@ func (b *Book) merge(p reportedPart, now time.Time) (err error) {
 		if r.pages[f.Page].stored = false; spec != nil && r.compareAge(&given, f) >= 0 {
 			h.spec, f.Family, f.Given = *spec, given.Family, given.Given
 		}
-		err = errors.Join(err, h.add(e), r.latest(e.ID, len(h.cells), now).add(e))
+		err = errors.Join(err, h.sum.Add(e), r.latest(e.ID, h.sum.Size(), now).Add(e))
 		if spec != nil && spec.Alarm > 0 && !spec.BuiltIn {
 			b.noteGrowth(p, spec, e)
 		}
+	}
+	if unknown > 0 {
+		err = errors.Join(err, fmt.Errorf("%d histograms were edited before run %d had any of their counts", unknown, p.Run))
 	}
 	return err
 }
@@ -343,9 +354,9 @@ func (b *Book) Save(now time.Time) bool {
 func (b *Book) store(r *run, c *Changes) (size int) {
 	var dropped int
 	if b.config.SiteVersion() >= siteversion.Fourth || r.paged {
-		dropped, size, r.paged = r.trimPages(b.keptBytes/2, c), r.storePages(c), true
+		dropped, size, r.paged = r.trimPages(b.keptBytes/2, c), r.storePages(c, &b.cells), true
 	} else {
-		dropped, size = r.trimWhole(), r.storeWhole(c)
+		dropped, size = r.trimWhole(), r.storeWhole(c, &b.cells)
 	}
 	if dropped > 0 {
 		b.config.Log.Warn("a run has no room for the earliest forms of its histograms", "run", r.number, "deleted", dropped)

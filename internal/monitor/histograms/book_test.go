@@ -12,6 +12,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/monitor/changes"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/userapi"
@@ -314,11 +315,26 @@ func TestTheAlarmsGetEachRunsNewCountsOnce(t *testing.T) {
 		r.add(report)
 		r.add(report)
 	}
-	growth := r.TakeGrowth()
-	if len(growth) != 1 || len(r.TakeGrowth()) > 0 {
+	take := func() []changes.Growth { return slices.Concat(slices.Collect(r.TakeGrowth())...) }
+	growth := take()
+	if len(growth) != 1 || len(take()) > 0 {
 		t.Fatalf("the growth is %+v", growth)
 	}
 	if g := growth[0]; g.Spec.Name != "sum" || g.Run != 2 || g.Menu != r.version || g.Events != 20 || g.Cells[1] != 20 || g.Blocks.Len() != 2 || g.Reference.Events != 7 {
 		t.Errorf("the growth is %+v", g)
 	}
+}
+
+func TestCountsThatWereUnderWayAtAnEditReachARunThatHadNone(t *testing.T) {
+	r := newRig(t, oneBin)
+	first, second := r.report(1, 10), r.report(2, 5)
+	r.put(strings.Replace(oneBin, "[1,", "[3,", 1))
+	r.put(strings.Replace(oneBin, "[1,", "[2,", 1))
+	third := r.report(2, 3)
+	third.Node = "farm-1"
+	for _, report := range []nodeapi.HistogramReport{third, first, second} {
+		r.add(report)
+	}
+	r.want(userapi.HistogramQuery{Run: 1}, "pt 10 [0 10 0]")
+	r.want(userapi.HistogramQuery{Run: 2}, "pt 3 [0 3 0 0], pt~1 5 [0 5 0]")
 }

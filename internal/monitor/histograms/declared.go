@@ -94,6 +94,18 @@ func (b *Book) declaration(version string) (*declaration, error) {
 	return d, nil
 }
 
+// formerDeclaration returns the last one of a menu that had a form, or nil if none is in memory. The farm fills a form until
+// it hears of the edit, and reports later still.
+func (b *Book) formerDeclaration(version string, id histogram.ID) *declaration {
+	edits := b.edits.Load()
+	for back := range min(edits+1, mostDeclared) {
+		if d, known := b.declared.Get(declaredKey{version, edits - back}); known && d.(*declaration).specs[id] != nil {
+			return d.(*declaration)
+		}
+	}
+	return nil
+}
+
 // outsideLedger returns the histograms that a menu has until the ledger has a record of its family. They are those that
 // site version 3 stored, or else those of the menu's own text. The caller holds declaring.
 func (b *Book) outsideLedger(m *menu.Menu) (familyRecord, error) {

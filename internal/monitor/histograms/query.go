@@ -62,11 +62,13 @@ func (b *Book) Find(q userapi.HistogramQuery, now time.Time) (found model.RunHis
 		} else if counted == nil {
 			continue
 		}
-		c := counted.counts
-		if c.cells = slices.Clone(c.cells); q.Recent > 0 {
-			c = r.since(id, len(c.cells), from)
+		h := model.Histogram{Events: counted.sum.Events(), Eligible: counted.sum.Eligible()}
+		if q.Recent > 0 {
+			h = r.since(id, counted.sum.Size(), from)
+		} else {
+			h.Cells = counted.sum.Cells(nil)
 		}
-		h := model.Histogram{Spec: counted.spec, Events: c.events, Eligible: c.eligible, Cells: c.cells}
+		h.Spec = counted.spec
 		if h.Spec.Name = name; q.Compare {
 			if h.Reference, err = b.reference(cmp.Or(q.Reference, h.Spec.Reference, previous), id); err != nil {
 				return found, err
@@ -98,8 +100,8 @@ func (b *Book) WithAlarms(number ids.Run, version string) (found []model.Histogr
 		if counted, err := b.histogram(r, id); err != nil {
 			return nil, err
 		} else if counted != nil {
-			h.Events = counted.events
-			copy(h.Cells, counted.cells)
+			h.Events = counted.sum.Events()
+			counted.sum.AddTo(h.Cells)
 		}
 		if h.Reference, err = b.reference(s.Reference, id); err != nil {
 			return nil, err
@@ -156,8 +158,8 @@ func (b *Book) reference(number ids.Run, id histogram.ID) (*model.ReferenceHisto
 		return nil, err
 	}
 	h, err := b.histogram(r, id)
-	if h == nil || h.events == 0 {
+	if h == nil || h.sum.Events() == 0 {
 		return nil, err
 	}
-	return &model.ReferenceHistogram{Run: number, Events: h.events, Cells: slices.Clone(h.cells)}, nil
+	return &model.ReferenceHistogram{Run: number, Events: h.sum.Events(), Cells: h.sum.Cells(nil)}, nil
 }

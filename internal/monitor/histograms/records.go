@@ -109,7 +109,7 @@ func restoreCounts(to map[histogram.ID]*merged, encoded []byte) {
 	entries, _ := histogram.Entries(encoded) // the quorum checks its records' sums
 	for _, e := range entries {
 		if h := to[e.ID]; h != nil {
-			_ = h.add(e)
+			_ = h.sum.Add(e)
 		}
 	}
 }
@@ -122,14 +122,22 @@ func (p *page) restore(record pageRecord) {
 	restoreCounts(p.histograms, record.Counts)
 }
 
+// scratch is memory in which the histograms of a save are added up, one after another.
+type scratch []uint64
+
+func (s *scratch) encode(dst []byte, id histogram.ID, h *merged) []byte {
+	*s = h.sum.Cells(*s)
+	return histogram.Append(dst, id, h.sum.Events(), h.sum.Eligible(), *s)
+}
+
 // storeWhole puts the run among the changes in the form of site version 3. All its pages must be in memory.
-func (r *run) storeWhole(c *Changes) (size int) {
+func (r *run) storeWhole(c *Changes, cells *scratch) (size int) {
 	record := runRecord{Reach: r.reach, Reports: r.reports}
 	for _, id := range slices.Sorted(maps.Keys(r.forms)) {
 		f := r.forms[id]
 		h := r.pages[f.Page].histograms[id]
 		record.Histograms = append(record.Histograms, described{h.spec, f.Given, f.Family})
-		record.Counts = histogram.Append(record.Counts, id, h.events, h.eligible, h.cells)
+		record.Counts = cells.encode(record.Counts, id, h)
 	}
 	c.Puts[runKey(r.number)] = encode(record)
 	r.written = len(c.Puts[runKey(r.number)])
@@ -138,7 +146,7 @@ func (r *run) storeWhole(c *Changes) (size int) {
 
 // storePages puts the run's record among the changes, with the pages that have changed. The run's size counts its pages
 // uncompressed, since that is what it takes to read them.
-func (r *run) storePages(c *Changes) (size int) {
+func (r *run) storePages(c *Changes, cells *scratch) (size int) {
 	put := func(key string, text []byte) {
 		c.Puts[key] = compressor.EncodeAll(text, nil)
 		r.written += len(c.Puts[key])
@@ -150,7 +158,7 @@ func (r *run) storePages(c *Changes) (size int) {
 			var contents pageRecord
 			for _, id := range slices.Sorted(maps.Keys(p.histograms)) {
 				h := p.histograms[id]
-				contents.Specs, contents.Counts = append(contents.Specs, h.spec), histogram.Append(contents.Counts, id, h.events, h.eligible, h.cells)
+				contents.Specs, contents.Counts = append(contents.Specs, h.spec), cells.encode(contents.Counts, id, h)
 			}
 			text := encode(contents)
 			put(pageKey(r.number, at), text)

@@ -30,7 +30,7 @@ func (r *run) trimWhole() (dropped int) {
 	cells := 0
 	for i, id := range r.newestFirst() {
 		p := r.pages[r.forms[id].Page]
-		if cells += len(p.histograms[id].cells); i >= menusInWholeRun*histogram.MaxHistograms || cells > menusInWholeRun*histogram.MaxCells {
+		if cells += p.histograms[id].sum.Size(); i >= menusInWholeRun*histogram.MaxHistograms || cells > menusInWholeRun*histogram.MaxCells {
 			delete(p.histograms, id)
 			delete(r.forms, id)
 			dropped++

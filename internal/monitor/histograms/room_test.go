@@ -3,6 +3,7 @@ package histograms
 import (
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -138,4 +139,42 @@ func TestASaveWritesNeitherEarlierFormsNorEachCopyOfSharedEdges(t *testing.T) {
 	if first > 50_000 || r.written > 3*first {
 		t.Errorf("a save has %d bytes at first, and %d after three edits", first, r.written)
 	}
+}
+
+func TestABacklogOfManyRunsTakesMemoryByItsCountsAndNotItsBins(t *testing.T) {
+	const runs, room = 100, 100 << 20 // each run has 4 MB of cells
+	atEachSiteVersion(t, strings.Replace(largeMap(1), "}", ", alarm: 5}", 1), func(r *rig) {
+		before := heapBytes()
+		check := func(when string) {
+			if grown := heapBytes() - before; grown > room {
+				r.t.Fatalf("%s, the heap has grown by %d MiB", when, grown>>20)
+			}
+		}
+		for run := ids.Run(1); run <= runs; run++ {
+			r.add(r.report(run, uint64(run)))
+		}
+		check("with the counts added")
+		r.commit()
+		check("with the counts saved")
+		next := ids.Run(1)
+		for batch := range r.TakeGrowth() {
+			check("with the alarms' counts taken")
+			for _, g := range batch {
+				if g.Run != next || g.Cells[1] != uint64(next) {
+					r.t.Fatalf("the alarms get %d counts of run %d, in place of run %d", g.Cells[1], g.Run, next)
+				}
+				next++
+			}
+		}
+		if r.newLeader(); next != runs+1 || r.find(userapi.HistogramQuery{Run: 7}).Histograms[0].Cells[1] != 7 {
+			r.t.Errorf("counts are missing, and the alarms have had those of %d runs", next-1)
+		}
+	})
+}
+
+func heapBytes() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
 }

@@ -8,6 +8,7 @@ import (
 
 	"valmont.example/kestrel/internal/format/histogram"
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/model"
 )
 
 const (
@@ -62,23 +63,18 @@ type page struct {
 	saving     *save // by which it was stored, in this term
 }
 
-type counts struct {
-	events, eligible uint64
-	cells            []uint64
-}
-
 type merged struct {
 	spec histogram.Spec
-	counts
+	sum  histogram.Sum
 }
 
 // step has the counts that arrived in one RecentStep.
 type step struct {
 	began  time.Time
-	counts map[histogram.ID]*counts
+	counts map[histogram.ID]*histogram.Sum
 }
 
-// numbersIn measures a histogram's memory. It counts the cells and the listed edges.
+// numbersIn measures a histogram's memory when it is full. It counts the cells and the listed edges.
 func numbersIn(s *histogram.Spec) int {
 	numbers := s.Cells()
 	for _, axis := range s.Axes {
@@ -88,7 +84,7 @@ func numbersIn(s *histogram.Spec) int {
 }
 
 func (p *page) add(id histogram.ID, s *histogram.Spec) *merged {
-	p.histograms[id], p.numbers = &merged{*s, counts{cells: make([]uint64, s.Cells())}}, p.numbers+numbersIn(s)
+	p.histograms[id], p.numbers = &merged{*s, histogram.NewSum(s.Cells())}, p.numbers+numbersIn(s)
 	return p.histograms[id]
 }
 
@@ -109,11 +105,6 @@ func (r *run) place(id histogram.ID, s *histogram.Spec) *merged {
 // settled reports whether the quorum has all of the run's counts.
 func (r *run) settled() bool { return r.unsaved == nil && r.saving.committed() }
 
-func (c *counts) add(e histogram.Entry) error {
-	c.events, c.eligible = c.events+e.Events, c.eligible+e.Eligible
-	return e.AddTo(c.cells)
-}
-
 // compareAge is positive if the run has had the first form later than the second. That goes by the blocks of their menus,
 // since a switch by version stores no file, and a backlog brings an old menu's counts late.
 func (r *run) compareAge(a, b *form) int {
@@ -128,13 +119,13 @@ func (r *run) newestFirst() []histogram.ID {
 }
 
 // latest returns a histogram's counts in the present step.
-func (r *run) latest(id histogram.ID, cells int, now time.Time) *counts {
+func (r *run) latest(id histogram.ID, cells int, now time.Time) *histogram.Sum {
 	if len(r.recent) == 0 || now.Sub(r.recent[len(r.recent)-1].began) >= RecentStep {
-		r.recent = append(r.recent, step{now, map[histogram.ID]*counts{}})
+		r.recent = append(r.recent, step{now, map[histogram.ID]*histogram.Sum{}})
 	}
 	latest := r.recent[len(r.recent)-1].counts
 	if latest[id] == nil {
-		latest[id] = &counts{cells: make([]uint64, cells)}
+		latest[id] = new(histogram.NewSum(cells))
 	}
 	return latest[id]
 }
@@ -144,14 +135,12 @@ func (r *run) forgetOld(now time.Time) {
 }
 
 // since adds up the steps that began no earlier than a time.
-func (r *run) since(id histogram.ID, cells int, from time.Time) counts {
-	sum := counts{cells: make([]uint64, cells)}
+func (r *run) since(id histogram.ID, cells int, from time.Time) model.Histogram {
+	sum := model.Histogram{Cells: make([]uint64, cells)}
 	for _, s := range r.recent {
 		if c := s.counts[id]; c != nil && !s.began.Before(from) {
-			sum.events, sum.eligible = sum.events+c.events, sum.eligible+c.eligible
-			for i, count := range c.cells {
-				sum.cells[i] += count
-			}
+			sum.Events, sum.Eligible = sum.Events+c.Events(), sum.Eligible+c.Eligible()
+			c.AddTo(sum.Cells)
 		}
 	}
 	return sum
