@@ -67,6 +67,11 @@ func (pl *Planner) readoutLoad() (names []string, load float64) {
 	case pl.farmLoad() >= 1:
 		return nil, min(load, 0.99)
 	}
+	for _, l := range c.limits { // the lowest limit may be that of a machine which has recovered
+		if needed := c.seconds(l, beam); l.kind == model.ReadoutResource && needed >= 1 && c.machines.singledOut(l.machine) {
+			return c.machines.all[l.machine].names, needed
+		}
+	}
 	return nil, load
 }
 

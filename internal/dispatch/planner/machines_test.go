@@ -53,3 +53,17 @@ func TestOpenBugTheMachineWithTheFirstBoardsIsNotNamedUnderEarlyPrescales(t *tes
 	}
 	openbug.Expect(t, len(names) == 0, "a readout with the first boards is not named if its port narrows under early prescales")
 }
+
+// A machine's limit is kept for as long as the prescales last, even if it has recovered and another is now their cause.
+func TestTheLimitOfAMachineThatHasRecoveredDoesNotHideAnother(t *testing.T) {
+	pl := forReadouts(6)
+	c := &pl.capacity
+	pl.rate, pl.farmSpeed.eventsPerS = 1000, 10_000
+	c.limits = []limit{{resource: resource{model.ReadoutResource, 5}, perS: 250}, {resource: resource{model.ReadoutResource, 2}, perS: 300}}
+	for range blameMemory {
+		c.note(time.Second, &Attempt{}, wire.Result{Slowest: 2, Waited: 200 * time.Millisecond}, wholeEvent)
+	}
+	if names, _ := pl.readoutLoad(); len(names) != 1 || names[0] != "readout-2" {
+		t.Errorf("%v are named", names)
+	}
+}
