@@ -20,7 +20,7 @@ The figures are the mean and the highest of the worst residences in the site's m
 
 So the forecast brings the gain, and that of the other two changes is within the noise here. The first forecast counted a stuttering readout's wait as the builder's work, and its hedges made that case shed. It now uses a calm slice's time. Old slices first went to the quickest builder while slices queued too, which doubled the dead time of two overlapping stalls.
 
-**Tests.** `TestStarvedBuildersAfterAHandover` now has a limit of 1.1 s, and `TestBuildersThatWereSlowBeforeAHandover` is new. The first still misses its target of 850 ms, mostly when a builder slows after its fetch. Nothing was run on many machines.
+**Tests.** `TestStarvedBuildersAfterAHandover` now has a limit of 1.1 s, and `TestBuildersThatWereSlowBeforeAHandover` is new. The first still misses its target of 850 ms, mostly when a builder slows after its fetch. Both are weak guards. Over 24 seeds, the tester of the limits saw the first pass 1 s in 9 (12 before the fix) and 1.1 s in 3, and the second pass 1 s in 3 (6 before). Nothing was run on many machines.
 
 **Cost.** The calm sites of the model waste as many bytes as before. The fan-in site with faults wastes 5% more, which is 19 ms of beam in 18 s at 85% of its top rate.
 

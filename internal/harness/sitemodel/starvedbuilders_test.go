@@ -3,7 +3,7 @@ package sitemodel
 import "testing"
 
 // A builder that its host starves takes two to four times as long, and still speaks on time (journal/whose-tail.md).
-// The target is what such a site keeps to with no fault. About one seed in six passes a second.
+// The target is what such a site keeps to with no fault. Over a third of all seeds pass a second, and one in eight passes 1.1 s.
 func TestStarvedBuildersAfterAHandover(t *testing.T) {
 	hung, starved := Fault{7 * s, Pause(Dispatcher, ForGood)}, Fault{7100 * ms, Every(150*ms, Slow(Builders(3), 2.5, s))}
 	judge(t, []trial{{
