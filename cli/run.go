@@ -157,11 +157,7 @@ func newRunStopCommand(o *options) *cobra.Command {
 			if force {
 				stopRun = c.Control.ForceStop
 			}
-			run, err := stopRun(stop, 0)
-			for errors.Is(err, rpc.ErrNotReady) && cmd.Context().Err() == nil { // the run's end needs the stores too
-				notice(cmd, "%v", err)
-				run, err = stopRun(stop, 0)
-			}
+			run, err := stopOnceReady(cmd, func() (model.Run, error) { return stopRun(stop, 0) })
 			if errors.Is(err, rpc.ErrNotFound) {
 				return o.sayNothingToDo(cmd, rpc.None{}, err.Error())
 			} else if err != nil {

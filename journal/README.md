@@ -150,6 +150,8 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [contents-alarm.md](contents-alarm.md): Telling a board whose data has changed from the luminosity, busy bursts and chance.
 - [live-histograms.md](live-histograms.md): Histograms that travel apart from the menu, tables that no line computes, and what they cost.
 - [the-floor-and-the-faster-path.md](checks/the-floor-and-the-faster-path.md): Tests of the ladder's floor, the faster data path, spares and guards.
+- [limits-and-excuses.md](checks/limits-and-excuses.md): Verdicts on the limits, the weakened promises and the loosened judges.
+- [the-other-rows.md](checks/the-other-rows.md): Tests of the fixes of histograms, yields, copies, feeders and the planner.
 
 ## Speed and scale
 
@@ -613,3 +615,16 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [narrow-ports-at-the-stores-cost-beam.md](bugs/narrow-ports-at-the-stores-cost-beam.md): Narrow ports at the stores cost beam.
 - [old-slices-waited-for-slow-builders.md](bugs/old-slices-waited-for-slow-builders.md): Old slices waited for slow builders.
 - [spilled-events-gave-up-waiting-too-soon.md](bugs/spilled-events-gave-up-waiting-too-soon.md): Spilled events gave up waiting too soon.
+- [a-backlog-filled-the-buffer-with-no-beam.md](bugs/a-backlog-filled-the-buffer-with-no-beam.md): With no beam, a spilled backlog filled the buffer.
+- [a-backlog-of-many-runs-killed-controls-leader.md](bugs/a-backlog-of-many-runs-killed-controls-leader.md): A backlog of many runs killed control's leader (M7).
+- [a-burst-in-a-backlog-raised-an-alarm.md](bugs/a-burst-in-a-backlog-raised-an-alarm.md): A burst in a backlog raised an alarm.
+- [a-clock-step-cut-a-left-backlog.md](bugs/a-clock-step-cut-a-left-backlog.md): A step back of control's clock cut off a former holder's backlog.
+- [a-doubled-block-and-a-debug-events-weight.md](bugs/a-doubled-block-and-a-debug-events-weight.md): A doubled block passed the check of exports, and a debug event had the wrong weight.
+- [a-quiet-boards-early-fault-became-usual.md](bugs/a-quiet-boards-early-fault-became-usual.md): A quiet board's early fault became usual (Z4).
+- [a-restart-forgot-an-outage.md](bugs/a-restart-forgot-an-outage.md): A readout that was killed just after an outage forgot it.
+- [a-revoked-user-read-the-menus.md](bugs/a-revoked-user-read-the-menus.md): A revoked user read the menus and notes.
+- [a-spares-marks-crowd-a-block.md](bugs/a-spares-marks-crowd-a-block.md): An uncabled spare's marks put 8 s of beam into one good block.
+- [an-edit-dropped-a-backlogs-counts.md](bugs/an-edit-dropped-a-backlogs-counts.md): An edit of a histogram dropped a backlog's counts.
+- [an-uncabled-spare-kept-a-stopped-fill.md](bugs/an-uncabled-spare-kept-a-stopped-fill.md): An uncabled spare kept a stopped fill from the holder that had its events.
+- [four-faults-of-setting-packets-aside.md](bugs/four-faults-of-setting-packets-aside.md): Four faults of setting packets aside.
+- [the-manual-contradicted-itself.md](bugs/the-manual-contradicted-itself.md): The manual contradicted itself.

@@ -19,6 +19,6 @@
 | `short-farm.yaml`, and fetching last through pauses | The two promises are back |
 | `menu check`, the tour's `menu try`, the cost of a histogram, repeated collisions and `--also-menus` | Each states the condition that the user had met |
 
-`run start` had stopped repeating a line while it waits, but the known issues still listed that. By reading, `run stop` prints the same refusal every 15 s while stores are away. That is not fixed, and is in the known issues.
+`run start` had stopped repeating a line while it waits, but the known issues still listed that. By reading, `run stop` printed the same refusal every 15 s while stores were away. It now gives each reason once, in the same way (`TestAStopThatWaitsDoesNotRepeatItsReason`).
 
 **Test.** No test compares prose. **Cost.** None.

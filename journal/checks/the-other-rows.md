@@ -15,6 +15,7 @@ The testers were all models, and none had written what it tried. Three tried `32
 | Histograms | Twelve runs through 23 actions had no count missing or in another run. Thirty-seven events counted twice at restarts of the farm, as the manual allows |
 | Transfers | 371 short unmounts gave no false loss. A soak with a versioned bucket matched every checksum |
 | Readers' calls | Thirty of 34 are byte for byte as before they were streamed, and the others differ as intended |
+| The planner | In 24 fills beside `32c69332`, every decision matched the model. Narrow ports at the stores cost 86 events in six spells, against 737. Narrow ports at the farm cost as much as before, 0.7 to 1.6 s each time, although the site's model had shown a gain |
 | Retired racks | Control led again without one member in 4 of 4 tries, where `32c69332` did not |
 
 ## Second readings of changed tests
@@ -25,9 +26,35 @@ The testers were all models, and none had written what it tried. Three tried `32
 | `TestAFailedProbeGivesUpNoBacklogThatIsStillBeingSent` | It sets its time an hour ahead, so it does not test the window of 5 s |
 | `TestALaggingFeederIsWaitedForUntilAnUnmaskBegins` | Stricter on whole events, but it checks the lag's last events only if the readout is hurried |
 | `TestCountsThatFindNoRoomAreStillEligible` | It keeps its assertions, but no longer goes through a worker |
+| `TestStarvedBuildersAfterAHandover` | Stricter than before, but its 1.1 s fits only its six seeds. Three of 24 exceed it |
+| `TestBuildersThatWereSlowBeforeAHandover` | A weak guard. Without the fix it fails one seed, by 9 ms. Both should bound the mean of more seeds |
+| `TestOnlyWaitsForWholeEventsSingleAMachineOut`, `TestTheAlarmsGetEachRunsNewCountsOnce`, and the two tests of clock steps that became limits | No second reader yet |
 | The others of summaries, exports, movers, histograms, the history and readouts | As strict, or stricter |
 
 Two scripts can no longer make their case. `histograms_count_a_tail_in_the_stopped_run.py` gets no tail, since a stop waits for its feeders. Its author and its tester each made real late runs in another way, and both passed. `late_stuck_flag_never_reaches_a_freed_run.py` passed three times without its precondition, which only its fixer has checked.
+
+## The mended lagging feeder
+
+The sixth tester played 54 scenes on the mended code, and found no wrong event. But four of the six finds were cured and no more, and six further cases were worse than before: a restart of the prompt feeder, a readout that is down for 3 s, a forced stop and a restart, a power cut, a disk that hangs in mid-lag, and a rollback. Each cost up to 7,100 events or brought prescales. [The change was undone](../setting-packets-aside.md), and eleven scenes then showed none of them.
+
+## Fixes that no tester has tried
+
+These came after the testers' reports: the places on trial after a stop, the wait for room with no beam, the saved note of an outage, the histograms' sparse counts and bursts, the floor's lower mark, the naming of a narrow readout, the movers' hooks, patience and misreadings, the true window of the first load, the replaced synthetic detector, and what a revoked user may read. Most passed the script of the tester who had found the bug.
+
+## The top rate
+
+`fan-in-faults.yaml` ran on a 32-core EPYC, in turn, after one fill each to warm up. Both programs passed 3 of 3 at 90,000 events/s, and no fill had dead time.
+
+| At 108,000 events/s | Passed | Worst residence, ms | Core-seconds that the host took |
+|---|---|---|---|
+| `32c69332` | 2 of 3 | 792; 862; 1,821 | 1; 0; 58 |
+| `788cec12` | 1 of 3 | 1,026; 936; 1,652 | 0; 0; 14 |
+
+The cost for each byte was the same. So few fills can neither show nor rule out a small loss.
+
+## Old scripts
+
+At `a4a77355`, 36 of the 38 cases of parts A, C, D and E passed, and the other two no longer run, as before. At `f6fc439a`, 55 of the 58 cases of parts G, J and L passed, and three lacked their S3 server.
 
 ## Leads
 
