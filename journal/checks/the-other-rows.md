@@ -52,9 +52,19 @@ These came after the testers' reports: the places on trial after a stop, the wai
 
 The cost for each byte was the same. So few fills can neither show nor rule out a small loss.
 
+A second series compared `f4af0feb` with `32c69332` at 108,000, five times each, on a host that took 11 to 191 core-seconds from each fill. Neither passed any, and neither had dead time, except the older program in its fill to warm up. The worst residences were 1,159 to 1,888 ms and once 4,282, against 1,405 to 2,539. That one fill also took 6.3 s to drain, and is not traced.
+
 ## Old scripts
 
 At `a4a77355`, 36 of the 38 cases of parts A, C, D and E passed, and the other two no longer run, as before. At `f6fc439a`, 55 of the 58 cases of parts G, J and L passed, and three lacked their S3 server.
+
+At `f4af0feb`, 193 cases ran: those of rows G7 and J1, which include those three, and all of parts M, Y, Z, R, T, U, W and H. One failed, six could not make their case, and the rest passed. Parts B, N, S, V and `kept` have not been run.
+
+| Case | Outcome |
+|---|---|
+| H1, `old_control_node_answers_for_the_site.py` | **Fails.** A control node that returns with the program of `f2fe9f4` refuses newer calls although it only follows. The likely cause is that a client no longer asks a member that has refused it whether it leads. That change is older than `32c69332` |
+| U2's `fill_is_100_percent_although_its_tail_lost_events.py`, Z3's tail, and M9's late flag | They can no longer make their cases |
+| U3's `hadd`, Z6's even bins, and Z3's constants | ROOT or pyarrow was missing. The last two passed on earlier commits |
 
 ## Leads
 
