@@ -6,6 +6,8 @@
 
 **Fix.** After such a refusal the client asks for the status, which every version has and only a leader gives. If that shows the member to be a follower, the call goes on to the others.
 
-**Test.** `TestOnlyALeaderCanSayThatControlDoesNotKnowACall`.
+**It came back.** `711c96d2` deleted the client's question and its test, and kept only the rule that a follower passes on a call that it does not know. Old programs lack that rule, so the tester's script failed again when it was next run. The question is back.
+
+**Tests.** `TestAnOldFollowersRefusalDoesNotEndACall` for the client, and `TestOnlyALeaderCanSayThatControlDoesNotKnowACall` for control.
 
 **Cost.** A call that is refused as unknown or forbidden makes up to one more request to each member.

@@ -161,7 +161,11 @@ func (c *Client) send(caller context.Context, path string, body []byte, wait tim
 	for try := 1; ; try++ {
 		at := c.leader.Load()
 		reply, hint, did, err := c.post(ctx, c.members[at], path, body, wait+timeout)
-		effect.note(path, did)
+		if effect.note(path, did); errors.Is(err, ErrNoSuchCall) || errors.Is(err, ErrForbidden) {
+			if c.onlyFollows(ctx, at) {
+				err = ErrNotLeader
+			}
+		}
 		var refusal *Error
 		if err == nil || errors.As(err, &refusal) && !errors.Is(err, ErrNotLeader) {
 			c.answered.Store(new(time.Now()))
@@ -191,6 +195,23 @@ func (c *Client) send(caller context.Context, path string, body []byte, wait tim
 			return nil, fmt.Errorf("%w after %v; is the cluster up? (%s: %v)", ErrUnavailable, Patience, c.members[at].Name(), err)
 		}
 	}
+}
+
+// statusPath is a call that every version of Kestrel has, that anyone may make, and that only a leader accepts.
+const statusPath = "/v1/status"
+
+// onlyFollows reports whether a member says that it does not lead, or another member leads. A member with an old program
+// refuses a call or a role that it does not know, even if it only follows.
+func (c *Client) onlyFollows(ctx context.Context, at int64) bool {
+	for i := range c.members {
+		to := c.members[(int(at)+i)%len(c.members)]
+		if _, _, _, err := c.post(ctx, to, statusPath, []byte("{}"), firstTimeout); err == nil {
+			return i > 0
+		} else if i == 0 && errors.Is(err, ErrNotLeader) {
+			return true
+		}
+	}
+	return false
 }
 
 // after is the member to try next. It follows a hint, but not always, so that
