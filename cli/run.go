@@ -5,11 +5,13 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"valmont.example/kestrel/internal/emulator/collision"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/offline/archive"
 	"valmont.example/kestrel/internal/proto/model"
@@ -40,6 +42,12 @@ func newRunStartCommand(o *options) *cobra.Command {
 				request.Beam = []profile.Phase{{For: length, Rate: 1}}
 			}
 			request.Partial = request.Partial || newSite
+			if c.Site.Synthetic() && !request.External {
+				// Control can only compare the files' checksums. An operator's machine need not have them.
+				if err := collision.CheckSignals(c.Site.Scenario); err != nil && !errors.As(err, new(*fs.PathError)) {
+					return err
+				}
+			}
 			var run model.Run
 			giveUp := time.Now().Add(wait)
 			menuReady := false

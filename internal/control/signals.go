@@ -20,9 +20,24 @@ func pinScenario(request userapi.StartRun) func(*ledger.Ledger, *userapi.StartRu
 		if lg.SiteVersion() < siteversion.Fourth {
 			return nil
 		} else if err != nil {
-			return rpc.ErrInvalid.With("control's leader must read the scenario's signal files, to record which the run plays: %v", err)
+			return lacksSignals(err)
 		}
 		request.Scenario = pinned
 		return nil
 	}
+}
+
+// checkHasSignals refuses an upgrade after which no fill of the synthetic detector could start.
+func (l *leader) checkHasSignals() error {
+	if !l.site.Synthetic() {
+		return nil
+	}
+	if _, err := signalsums.AddTo(l.site.ScenarioText); err != nil {
+		return lacksSignals(err)
+	}
+	return nil
+}
+
+func lacksSignals(err error) error {
+	return rpc.ErrInvalid.With("control's nodes need the scenario's signal files, to record which a run plays: %v", err)
 }

@@ -15,6 +15,7 @@ import (
 	"valmont.example/kestrel/internal/site"
 	"valmont.example/kestrel/internal/site/scenario"
 	"valmont.example/kestrel/internal/site/signalsums"
+	"valmont.example/kestrel/internal/siteversion"
 	"valmont.example/kestrel/internal/util/telemetry"
 )
 
@@ -37,6 +38,16 @@ func TestARunRecordsTheSignalFilesThatItStartsWith(t *testing.T) {
 	}
 }
 
+func TestAnUpgradeIsNotFinishedWhileControlLacksTheSignalFiles(t *testing.T) {
+	sc := scenario.Default()
+	sc.Signal = []string{filepath.Join(t.TempDir(), "muons.csv")}
+	c := newCluster(t, func(s *site.Site) { s.ScenarioText = sc.Text() })
+	_, err := c.operator.FinishUpgrade(t.Context(), userapi.FinishUpgrade{To: siteversion.Fourth})
+	if !strings.Contains(fmt.Sprint(err), "muons.csv") {
+		t.Errorf("a finish without the file gives %v", err)
+	}
+}
+
 func TestOpenBugAFillStartsWithASignalFileThatNoBoardCanPlay(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "muons.csv")
 	if err := os.WriteFile(path, []byte("no particles"), 0o600); err != nil {
@@ -51,5 +62,5 @@ func TestOpenBugAFillStartsWithASignalFileThatNoBoardCanPlay(t *testing.T) {
 	none := must(c.operator.PutMenu(t.Context(), "none", menu.None))
 	defer c.nodesListen()()
 	_, err := c.operator.StartRun(t.Context(), userapi.StartRun{Menu: none.Version})
-	openbug.Expect(t, err == nil, "nobody checks before a start that the boards can play the signal files")
+	openbug.Expect(t, err == nil, "control does not check before a start that the boards can play the signal files")
 }

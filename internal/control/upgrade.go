@@ -123,6 +123,9 @@ func (l *leader) finishUpgrade(c caller, request userapi.FinishUpgrade) (sitever
 			return 0, err
 		}
 	}
+	if err := l.checkHasSignals(); err != nil {
+		return 0, err
+	}
 	return obey(l, c, func(lg *ledger.Ledger, now time.Time) (siteversion.Version, error) {
 		return lg.FinishUpgrade(c.who, request, now)
 	})

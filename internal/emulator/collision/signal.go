@@ -24,6 +24,12 @@ type signals struct {
 
 const ignoreWeightsAdvice = "or set `ignore_weights: true` to show all equally often, with spectra that are not the generator's"
 
+// CheckSignals says why boards could not play a scenario's signal files as they are now.
+func CheckSignals(sc scenario.Scenario) error {
+	_, err := readUnchecked(sc)
+	return err
+}
+
 // readSignals checks the files' sums last, so that it notices a file that is replaced while it reads.
 func readSignals(sc scenario.Scenario) (signals, error) {
 	s, err := readUnchecked(sc)
