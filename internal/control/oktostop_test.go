@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/control/ledger"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/health"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -115,6 +116,18 @@ func TestFarmNodesOnOneMachineLeaveTheirProcessorsToTheRest(t *testing.T) {
 			t.Errorf("%+v: the obstacles are %s", c, got)
 		}
 	}
+}
+
+// The nodes that are left have been seen to need a fifth more than all did.
+func TestOpenBugOkToStopIsTooHopefulOnOneMachine(t *testing.T) {
+	var farm []ledger.Member
+	for index := range 12 {
+		farm = append(farm, ledger.Member{Node: site.Node{Role: site.Farm, Index: index, Host: "127.0.0.1", Workers: 4}, Standing: model.Present})
+	}
+	q := newStopQuestion(rollOf(farm), farm, namesOf(farm[:4])...)
+	q.processors, q.status.Loads = 32, []model.Load{{Resource: model.FarmResource, Load: 0.95}}
+	q.checkFarm()
+	openbug.Expect(t, len(q.obstacles) == 0, "a third of one machine's farm nodes may stop at a load of 95%")
 }
 
 func TestADrainThatRanOutIsNoFinishedReboot(t *testing.T) {

@@ -24,7 +24,7 @@ All these changes now belong to site version 4.
 - A finding keeps its old key. The first counts, the other luminosities and the boards that are set apart stay out of the logbook until version 4.
 - Builders stand by for readouts only from version 4 on.
 
-That commit also deleted a client's second look at a member that had refused a call. This stays deleted, because a follower of `52283076` sends an unknown call on to the leader.
+That commit also deleted a client's second look at a member that had refused a call. We first left it out, because a follower of `52283076` sends an unknown call on to the leader. One of `f2fe9f4` does not, so [it is back](an-old-control-node-answered-for-the-site.md).
 
 ## The tests
 

@@ -6,4 +6,8 @@ Two outages each took 65% of the spill, 12 s apart. The second lost 4,556 events
 
 **Cause.** [Spilled events wait](../the-buffers-floor.md) for room in the buffer until the spill is 90% full, so that an outage sheds nothing. The spill's room is then missing for the next outage.
 
-**Still open.** Ending the wait at 25% of the spill passed the same case on the dispatcher's rig. But an outage that takes half of the spill then dropped 4.7 s of the low-priority stream, and failed `TestSpilledEventsDoNotWaitInASpillThatIsNearlyFull`. The two promises conflict, and one must be chosen. `TestOpenBugSpilledEventsThatWaitLeaveNoRoomForASecondOutage` shows the bug.
+**Fix.** The wait now [ends when a spill is a third full](../the-buffers-floor.md), so an outage of two thirds of the spill is always covered.
+
+**Test.** `TestSpilledEventsWaitOnlyWhileMostOfTheSpillIsFree`.
+
+**Cost.** An outage that takes over a third of the spill brings prescales, as it did before the wait existed. The two promises conflict, and beam comes first.

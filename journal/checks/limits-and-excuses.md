@@ -79,7 +79,7 @@ The test of a readout's turns, the rig's periodic shapes and three tests of the 
 | Q33 to Q35, Q37, Q41, Q42, Q44, Q55 | Timings and sizes | **Choices.** They keep within the five promises and the 10 s for an alarm, though `fetching_last` may take that long to end |
 | Q39, Q40 | The checker's rules | Sound, as above |
 | Q17 to Q19, Q57, Q59 | Feeders at a stop, and a needless hold | **Fixed** since |
-| Q21 | A lagging feeder | **Fixed** up to 30 s. That bound is **a choice**, since a feeder that hangs holds up the beam for as long |
+| Q21 | A lagging feeder | **A bug.** Its cure [was built and undone](../setting-packets-aside.md#why-it-was-undone) |
 | Q31 | Three promises left the manual | **Restored.** The third was back already, and `TestFetchingLastOutlastsPausesAndBursts` tests the second |
 | Q60 | A refused switch changed histograms, and the luminosity misleads an alarm | The first is **fixed**, and the second is **a limit** |
 | Q32, Q36 | The ladder waits longer, and an alarm may name no cause | **Choices.** A residence of over 1 s and wrong blame are listed **bugs** |

@@ -19,5 +19,5 @@ func TestALaggingFeederIsWaitedForWhileTheSpillHasRoom(t *testing.T) {
 		p.wantHead(1000)
 		boards = p.boardsIn(0, 1)
 	})
-	openbug.Limit(t, boards == "4", "a feeder that lags by more than its neighbour's ring can bear loses its fragments")
+	openbug.Expect(t, boards == "4", "a feeder that lags by more than its neighbour's ring can bear loses its fragments")
 }
