@@ -38,6 +38,8 @@ type startQuestion struct {
 	needs   site.StartNeeds
 	demand  model.Demand // at the fill's rate
 	first   bool         // the site has had no run
+	// bufferFull says that parking has stopped. No farm node can then be ready, but the readouts can spill a new fill's beam.
+	bufferFull bool
 	// toMask has the readouts that are about to be masked. A farm node that waits for one of them counts as ready.
 	toMask []nodeapi.DeadReadout
 }
@@ -49,7 +51,8 @@ func (q startQuestion) verdict(v health.View, n site.Node) health.Verdict {
 		verdict = verdict.Excusing(health.CutOff)
 	}
 	p, heard := v.Heard(n.Name())
-	if heard && slices.ContainsFunc(q.toMask, func(r nodeapi.DeadReadout) bool { return slices.Contains(p.Unreached, r.Index) }) {
+	awaitsMask := heard && slices.ContainsFunc(q.toMask, func(r nodeapi.DeadReadout) bool { return slices.Contains(p.Unreached, r.Index) })
+	if awaitsMask || q.bufferFull && n.Role == site.Farm {
 		verdict = verdict.Excusing(health.Pausing | health.Unready)
 	}
 	return verdict

@@ -64,6 +64,32 @@ func TestAStartNeedsEnoughNodesAndNotAll(t *testing.T) {
 	}
 }
 
+func TestAFarmThatWaitsForRoomInTheBufferHoldsUpNoStart(t *testing.T) {
+	for _, c := range []struct {
+		full bool
+		dead string
+		want string
+	}{
+		{want: "0 farm nodes are ready"},
+		{full: true, want: "<nil>"},
+		{full: true, dead: "farm-[0-2]", want: "1 farm nodes are ready"},
+	} {
+		began := time.Unix(1000, 0)
+		now, members, dead := began.Add(time.Minute), smallSite(), must(site.Expand("node", c.dead))
+		r := newRoster(len(members), began)
+		for i, m := range members {
+			members[i].Listed = true
+			beat := nodeapi.Heartbeat{Node: m.Node, Ready: m.Node.Role != site.Farm}
+			if r.hear(beat, began); !slices.Contains(dead, m.Node.Name()) {
+				r.hear(beat, now)
+			}
+		}
+		if got := fmt.Sprint(r.checkReady(members, startQuestion{bufferFull: c.full}, now)); !strings.Contains(got, c.want) {
+			t.Errorf("%+v: the start gives %s", c, got)
+		}
+	}
+}
+
 func TestAStartCountsOnlyTheStoresThatTheFarmReaches(t *testing.T) {
 	for _, c := range []struct {
 		farm, unreached string

@@ -91,11 +91,13 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 	checked, _ := l.menu(c, userapi.MenuRef{}) // a menu that replaces this one meanwhile has been checked by its own switch
 	var version string
 	var unrunnable error
+	var bufferFull bool
 	recordScenario := pinScenario(request)
 	if !request.Next { // which keeps its fill's menu, and so must not wait for a node that is setting that up
 		u := inForce(request.Number)
 		u.blockEvents = l.blockEvents(request.Rate, request.Beam, request.Block, request.External)
 		version, unrunnable = l.runnable(c, request.Menu, u)
+		bufferFull = l.look().Buffer.Stopped
 		// A fill is dated now, and nodes hear of it only once it is safe. A refusal comes again below.
 		_, _ = read(l, c, func(lg *ledger.Ledger) rpc.None { lg.ProbeMirrors(); return rpc.None{} })
 	}
@@ -118,7 +120,7 @@ func (l *leader) startRun(c caller, request userapi.StartRun) (model.Run, error)
 			if request.External && l.site.ScenarioCabling != nil {
 				notReady = cmp.Or(notReady, l.checkCabling(lg.Runs(), request.Detector))
 			}
-			question := startQuestion{request: request, needs: l.site.StartNeeds, demand: lg.Demand().At(request.Rate), first: lg.Orders().Fill == nil}
+			question := startQuestion{request: request, needs: l.site.StartNeeds, demand: lg.Demand().At(request.Rate), first: lg.Orders().Fill == nil, bufferFull: bufferFull}
 			outdated := checkStillNewest(lg, request, now)
 			needed = l.withoutMaskable(lg, needed, question, cmp.Or(notReady, outdated) == nil && lacksOnlyNodes(lg, c.who, request, now), now)
 			notReady = cmp.Or(notReady, l.roster.checkReady(needed, question, now), outdated)
