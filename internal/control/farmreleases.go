@@ -156,6 +156,9 @@ func (l *leader) checkSetUp(ctx context.Context, version string) error {
 
 func (l *leader) prepareMenu(c caller, ref userapi.MenuRef) (userapi.FarmProgress, error) {
 	stored, err := l.menu(c, ref)
+	if err == nil { // the farm need not fetch a release that is too large for any use
+		err = l.checkRoom(stored.Version, func(*ledger.Ledger) []string { return nil })
+	}
 	if err != nil {
 		return userapi.FarmProgress{}, err
 	}

@@ -60,7 +60,9 @@ func (l *leader) runnable(c caller, version string, u use) (string, error) {
 	}
 	if version = m.Version; len(m.Releases()) > 0 {
 		version = l.versionFor(m.Version, u)
-		err = l.checkSetUp(c.ctx, version)
+		if err = l.checkSetUp(c.ctx, version); err == nil { // by when even a new leader has heard the farm
+			err = l.checkRoom(version, u.sharesMemoryWith)
+		}
 	} else {
 		err = l.askFarm(c.ctx, version, len(m.Algorithms) > 0)
 	}

@@ -21,6 +21,7 @@ import (
 	"valmont.example/kestrel/internal/releasestore"
 	"valmont.example/kestrel/internal/selection/engine"
 	"valmont.example/kestrel/internal/selection/judge"
+	"valmont.example/kestrel/internal/selection/release"
 	"valmont.example/kestrel/internal/storeclient"
 	"valmont.example/kestrel/internal/transport/link"
 	"valmont.example/kestrel/internal/util/strain"
@@ -81,7 +82,9 @@ func Run(ctx context.Context, env node.Env) error {
 		})
 	})
 	group.Go(func() error {
-		processors := func(beat *nodeapi.Heartbeat) {
+		room := release.Room()
+		machine := func(beat *nodeapi.Heartbeat) {
+			beat.ReleaseRoom = room
 			share, heldUp := meter.Read()
 			if beat.Workers, beat.Metrics.Gauges[model.ProcessorsBusy] = workers, share; heldUp {
 				beat.Metrics.Gauges[model.HeldUp] = 1
@@ -89,7 +92,7 @@ func Run(ctx context.Context, env node.Env) error {
 		}
 		env := env // which other goroutines read
 		env.OnReceipt = b.TakeReceipt
-		return env.Heartbeats(ctx, b.Ready, func(orders model.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend, processors)
+		return env.Heartbeats(ctx, b.Ready, func(orders model.Orders) { b.Obey(orders); dispatcher.Obey(orders); haveOrders() }, dispatcher.Amend, b.Amend, machine)
 	})
 	return group.Wait()
 }

@@ -47,6 +47,8 @@ type Heartbeat struct {
 	Unreached []int `json:"unreached,omitempty"`
 	// Workers is how many events a farm node judges at once.
 	Workers int `json:"workers,omitempty"`
+	// ReleaseRoom is how many bytes of releases a farm node can hold in memory at once. An earlier program does not say.
+	ReleaseRoom int64 `json:"release_room,omitempty"`
 	// WroteTo is the stores, by index, that have synced a farm node's parcels since its last heartbeat.
 	WroteTo []int `json:"wrote_to,omitempty"`
 	// Samples is a farm node's evidence that the boards were live.

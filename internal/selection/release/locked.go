@@ -12,9 +12,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/util/pace"
 )
 
 const (
@@ -22,6 +26,8 @@ const (
 	lockedPart, heldPart = 8, 2
 	// lockedAtOnce is small, since the process's other threads can map no memory meanwhile.
 	lockedAtOnce = 1 << 20
+	// roomPeriod is how often a copy that is held only in part looks for room for the rest.
+	roomPeriod = time.Second
 )
 
 // mostMappedFiles leaves the process most of the 65,530 mappings that Linux allows it. Tests lower it.
@@ -53,6 +59,7 @@ var mapped = struct {
 	sync.Mutex
 	files              map[inode]*mappedFile
 	bytes, lockedBytes int64
+	freed              atomic.Uint64 // counts the files that have been unmapped
 }{files: map[inode]*mappedFile{}}
 
 // usableMemory is that of the machine or container, or a quarter of the process's addresses if that is less.
@@ -67,10 +74,54 @@ func usableMemory(groupLimit func() (uint64, error)) int64 {
 	return int64(memory)
 }
 
+// Room is how many bytes of releases this process can hold at once.
+func Room() int64 { return usableMemory(groupMemory) / heldPart }
+
+// groupMemory is a variable so that tests can give the process a small container.
+var groupMemory = memlimit.FromCgroup
+
 // Hold brings the copy into memory, and verifies it there. It must come before any code runs from the copy. Until letGo is
-// called, [Copy.StillUntouched] also fails if the disk has changed any byte.
+// called, [Copy.StillUntouched] also fails if the disk has changed any byte. Files for which there is no room are held as soon
+// as there is, as when the release that this one replaces has been put away.
 func (c *Copy) Hold(ctx context.Context) (letGo func(), err error) {
-	held, others, err := c.mapFiles(ctx)
+	freed := mapped.freed.Load()
+	unmap, left, err := c.holdWhatFits(ctx)
+	if err != nil || left == 0 {
+		return unmap, err
+	}
+	slog.Warn("the releases in use need over half of the memory, so a faulty disk can change some of their files unnoticed for a while",
+		"folder", c.Folder, "bytes_left_out", left)
+	ctx, cancel := context.WithCancel(ctx)
+	var waiting sync.WaitGroup
+	waiting.Go(func() {
+		for pause := roomPeriod; left > 0 && pace.Sleep(ctx, pause); {
+			now := mapped.freed.Load()
+			if now == freed {
+				continue
+			}
+			unmapMore, stillLeft, err := c.holdWhatFits(ctx)
+			switch {
+			case errors.Is(err, ErrDamaged):
+				c.watch.mu.Lock()
+				c.watch.noteDamage(c.Folder, err)
+				c.watch.mu.Unlock()
+				return
+			case err != nil:
+				pause *= 2 // the try may have read much
+			default:
+				unmap()
+				if unmap, left, freed = unmapMore, stillLeft, now; left == 0 {
+					slog.Info("all the files of a release are now held in memory", "folder", c.Folder)
+				}
+			}
+		}
+	})
+	return func() { cancel(); waiting.Wait(); unmap() }, nil
+}
+
+// holdWhatFits also returns the size of the files that it has left out.
+func (c *Copy) holdWhatFits(ctx context.Context) (letGo func(), left int64, err error) {
+	held, others, left, err := c.mapFiles(ctx)
 	loose := newLooseFiles(c.Folder, held)
 	unmap := func() {
 		for _, f := range held {
@@ -88,7 +139,7 @@ func (c *Copy) Hold(ctx context.Context) (letGo func(), err error) {
 	}
 	if err != nil {
 		unmap()
-		return nil, err
+		return nil, 0, err
 	}
 	c.watch.mu.Lock()
 	defer c.watch.mu.Unlock()
@@ -98,12 +149,12 @@ func (c *Copy) Hold(ctx context.Context) (letGo func(), err error) {
 		c.watch.loose = slices.DeleteFunc(c.watch.loose, func(other *looseFiles) bool { return other == loose })
 		c.watch.mu.Unlock()
 		unmap()
-	}, nil
+	}, left, nil
 }
 
 // mapFiles takes the largest files first. It also returns those that another process must hold.
-func (c *Copy) mapFiles(ctx context.Context) (held []heldFile, others Contents, _ error) {
-	memory, left := usableMemory(memlimit.FromCgroup), int64(0)
+func (c *Copy) mapFiles(ctx context.Context) (held []heldFile, others Contents, left int64, _ error) {
+	memory := usableMemory(groupMemory)
 	for _, f := range slices.SortedFunc(slices.Values(c.Contents), func(a, b File) int { return cmp.Compare(b.Bytes, a.Bytes) }) {
 		if f.Bytes == 0 || ctx.Err() != nil {
 			break
@@ -114,16 +165,12 @@ func (c *Copy) mapFiles(ctx context.Context) (held []heldFile, others Contents, 
 		case errors.Is(err, errTooMany):
 			others = append(others, f)
 		case err != nil:
-			return held, nil, damageAt(filepath.Join(c.Folder, f.Path), err)
+			return held, nil, 0, damageAt(filepath.Join(c.Folder, f.Path), err)
 		default:
 			held = append(held, heldFile{f, m})
 		}
 	}
-	if left > 0 {
-		slog.Warn("the releases in use need over half of the memory, so a faulty disk can change some of their files unnoticed for a while",
-			"folder", c.Folder, "bytes_left_out", left)
-	}
-	return held, others, ctx.Err()
+	return held, others, left, ctx.Err()
 }
 
 func mapFile(place string, bytes, memory int64) (*mappedFile, error) {
@@ -179,6 +226,7 @@ func unmapFile(f *mappedFile) {
 			mapped.lockedBytes -= int64(len(f.mapping))
 		}
 		delete(mapped.files, f.id)
+		mapped.freed.Add(1)
 		_ = unix.Munmap(f.mapping) // it cannot fail
 	}
 }

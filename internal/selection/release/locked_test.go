@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -52,12 +54,55 @@ func TestLockingLeavesAContainerMostOfItsMemory(t *testing.T) {
 	}
 }
 
+// Control refuses a new release that does not fit. This is what a node does with one that is in use already.
 func TestOpenBugAReleaseThatDoesNotFitInMemoryIsUsedUnwatched(t *testing.T) {
 	folder := t.TempDir()
 	write(t, folder, "model", "") // only its listed size is looked at
-	c := &Copy{Folder: folder, Contents: Contents{{Path: "model", Bytes: usableMemory(memlimit.FromCgroup)}}}
-	held, others, err := c.mapFiles(t.Context())
-	openbug.Expect(t, err == nil && len(held)+len(others) == 0, "a release that needs over half of the memory is not refused, and a faulty disk can change it while it is in use")
+	c := &Copy{Folder: folder, Contents: Contents{{Path: "model", Bytes: Room() + 1}}}
+	_, _, left, err := c.mapFiles(t.Context())
+	openbug.Expect(t, err == nil && left > 0, "a node runs a release in use that needs over half of its memory, and a faulty disk can then change it")
+}
+
+func TestAReleaseIsHeldOnceTheOneBeforeItHasMadeRoom(t *testing.T) {
+	const modelBytes = 3 << 20
+	groupMemory = func() (uint64, error) { return 8 << 20, nil }
+	defer func() { groupMemory = memlimit.FromCgroup }()
+	for _, damaged := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			letOldGo, c := hold(t, withModel(t, modelBytes)), withModel(t, modelBytes)
+			twin, err := NewCopy(c.Folder, c.Contents, c.Manifest) // as another engine of the release has
+			must(t, err)
+			letGo, letTwinGo := hold(t, c), hold(t, twin)
+			if time.Sleep(time.Minute); heldBytes() != modelBytes {
+				t.Errorf("%d bytes are held, and there is room for %d", heldBytes(), Room())
+			}
+			if damaged {
+				must(t, os.WriteFile(c.Folder+"/model", []byte(strings.Repeat("x", modelBytes)), 0o600))
+				c.watch.stamps, err = stampsOf(c.Folder) // a faulty disk changes no time
+				twin.watch.stamps = maps.Clone(c.watch.stamps)
+				must(t, err)
+			}
+			letOldGo()
+			time.Sleep(2 * roomPeriod)
+			for _, each := range []*Copy{c, twin} {
+				if err := each.StillUntouched(); errors.Is(err, ErrChanged) != damaged {
+					t.Errorf("with damage %v, the check gives %v", damaged, err)
+				}
+			}
+			if letGo(); !damaged && heldBytes() != modelBytes {
+				t.Errorf("the second engine holds %d bytes", heldBytes())
+			}
+			if letTwinGo(); heldBytes() != 0 {
+				t.Errorf("%d bytes stay held", heldBytes())
+			}
+		})
+	}
+}
+
+func heldBytes() int64 {
+	mapped.Lock()
+	defer mapped.Unlock()
+	return mapped.bytes
 }
 
 func TestACopyKeepsItsListOfFilesWhileItsReleaseIsCompleted(t *testing.T) {
@@ -79,11 +124,18 @@ func hold(t testing.TB, c *Copy) (letGo func()) {
 
 // unlockable returns a copy with a model of that size, which is held although no memory may be locked.
 func unlockable(t testing.TB, bytes int) *Copy {
-	if usableMemory(memlimit.FromCgroup)/heldPart < int64(bytes) {
+	if Room() < int64(bytes) {
 		t.Skip("this process has no room for the model")
 	}
 	lockPages = func([]byte) error { return unix.ENOMEM }
 	t.Cleanup(func() { lockPages = unix.Mlock })
+	c := withModel(t, bytes)
+	t.Cleanup(hold(t, c))
+	return c
+}
+
+// withModel returns a copy whose only file has that many zeros.
+func withModel(t testing.TB, bytes int) *Copy {
 	model := make([]byte, bytes)
 	folder, sum := t.TempDir(), sha256.Sum256(model)
 	if err := errors.Join(os.WriteFile(folder+"/model", nil, 0o600), os.Truncate(folder+"/model", int64(bytes))); err != nil {
@@ -93,7 +145,6 @@ func unlockable(t testing.TB, bytes int) *Copy {
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(hold(t, c))
 	return c
 }
 
