@@ -28,7 +28,7 @@ This check had about 12 minutes on real sites, on three cores.
 
 ## Not shown
 
-- A release of 1 GiB that could not be locked did not finish its trial. On crowded cores it was not set up within 60 s, for which no cause was proved. On free cores it was in memory after about 32 s, and each farm node then took 11 to 20% of a core until the trial was cut off.
+- A release of 1 GiB that could not be locked did not finish its trial. On crowded cores it was not set up within 60 s, for which no cause was proved then ([the cause](../bugs/a-large-release-seemed-never-to-be-set-up.md)). On free cores it was in memory after about 32 s, and each farm node then took 11 to 20% of a core until the trial was cut off.
 - Releases that call C from Go or have an old header were tried only as far as the package tests go. Leaked processes were not looked for, and the simulation did not finish in the time left.
 
 ## Changed tests

@@ -22,7 +22,7 @@ A second person tried the check behind `unchecked`, the alarms' culprits, and th
 | `run start` with 36 stores, of which one rack was dead | It started in 1.4 s |
 | The fault scripts of G4 and G10 | 2 of 2 passed |
 
-Going back to `e605018` was not tried, and neither was the backlog that once did not clear beside 60 busy loops. The kills kept the disks' unsynced writes, unlike a real power cut.
+Going back to `e605018` was not tried, and neither was the backlog that once [did not clear](../bugs/a-backlog-did-not-clear-on-crowded-cores.md) beside 60 busy loops. The kills kept the disks' unsynced writes, unlike a real power cut.
 
 ## The changed tests
 
