@@ -15,6 +15,8 @@ func (qu *queries) RunStarts(number ids.Fill) (starts model.RunStarts, final mod
 	f := qu.fills.Get(number)
 	if f == nil || f.LastRun().Number > timeline.LastNumber(qu.fills.Announced()) { // the next leader may lack that run
 		return nil, final
+	} else if !qu.commits.Current() || qu.answers.Stale() != "" { // this ledger may lack a later one
+		return nil, final
 	}
 	for _, r := range f.Runs {
 		starts = append(starts, model.RunStart{Run: r.Number, Block: r.First, ID: r.Span().First})

@@ -138,6 +138,18 @@ func TestADispatchersReportPostponesTheOrderAndLeavesTheRecord(t *testing.T) {
 	}
 }
 
+// A backlog that is left for later is built by the orders alone.
+func TestAMenuThatWasDueAtTheFirstBlockIsPostponedToo(t *testing.T) {
+	r := newRig(t, 1)
+	r.fills.Get(1).Schedule.Menus = []model.MenuChange{{Menu: "first"}, {Menu: "second", Number: 1}}
+	for range 2 {
+		r.report(nodeapi.BlockReport{Late: model.Late{Menus: []model.Delay{{Began: 2, Change: 1}}}})
+	}
+	if got := r.Orders().Open[0].Menus; len(got) != 2 || got[0].FromBlock != 0 || got[1].FromBlock != 2 || got[1].Due() != 0 {
+		t.Errorf("the orders have the menus %+v", got)
+	}
+}
+
 func TestAMaskAllowsForABeamThatComesBackFromADip(t *testing.T) {
 	r := newRig(t, 1)
 	r.pass(10 * time.Second)

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/proto/mirrorwire"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 )
 
 // wantLocated checks the run to which an event's counts go. It is 0 while they must wait.
@@ -32,6 +34,22 @@ func TestTheCountsOfATailWaitForItsRun(t *testing.T) {
 	r.wantLocated(1, 2*blockIDs-1, 1)
 	r.wantLocated(tail-1, tail*blockIDs-1, 2)
 	r.wantLocated(tail, tail*blockIDs, 3)
+}
+
+func TestCountsWaitForALedgerThatIsKnownToBeCurrent(t *testing.T) {
+	r := newRig(t, 1)
+	r.wantLocated(1, blockIDs, 1)
+	r.elect()
+	r.wantLocated(1, blockIDs, 0)
+	r.pass(time.Second)
+	r.wantLocated(1, blockIDs, 1)
+
+	r.elect()
+	later := r.commits.At
+	later.Seq++
+	_, err := r.StoreSync(nodeapi.StoreSync{Node: r.disks[0].node, Mirror: mirrorwire.Report{Copy: later}}, r.clock)
+	r.must(err)
+	r.wantLocated(1, blockIDs, 0)
 }
 
 func TestTheCountsOfALateRunThatBeginsWithinABlockWaitForIt(t *testing.T) {

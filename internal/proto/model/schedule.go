@@ -26,10 +26,17 @@ type MenuChange struct {
 	Number int `json:"number,omitempty"`
 	// DueBlock is the original FromBlock of a change that was postponed, because it reached a dispatcher late.
 	DueBlock uint64 `json:"due_block,omitempty"`
+	// DueAtStart stands for a DueBlock of 0. It needs site version 4.
+	DueAtStart bool `json:"due_at_start,omitempty"`
 }
 
 // Due is the block for which the change was first ordered.
-func (c MenuChange) Due() uint64 { return cmp.Or(c.DueBlock, c.FromBlock) }
+func (c MenuChange) Due() uint64 {
+	if c.DueAtStart {
+		return 0
+	}
+	return cmp.Or(c.DueBlock, c.FromBlock)
+}
 
 // MaskChange gives all the boards that are masked from an ID on.
 type MaskChange struct {

@@ -8,6 +8,7 @@ import (
 	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/nodeapi"
+	"valmont.example/kestrel/internal/siteversion"
 )
 
 // beginScheduling remembers a fill's schedule before a change that has just been announced.
@@ -30,11 +31,12 @@ func (sd *Schedules) NoteLate(f *timeline.Fill, report nodeapi.BlockReport) {
 	}
 	menus, masks := slices.Clone(f.Schedule.Menus), slices.Clone(f.Schedule.Masks)
 	for i := 1; i < len(menus); i++ {
-		if menus[i].FromBlock == 0 { // a DueBlock of 0 means none, so this one's place is left to the readouts
+		due := menus[i].Due()
+		if due == 0 && sd.SiteVersion() < siteversion.Fourth { // its place is then left to the readouts
 			continue
 		}
 		if began := max(bulletin.BeganAt(late.Menus, menus[i].Number, menus[i].FromBlock), menus[i-1].FromBlock); began > menus[i].FromBlock {
-			menus[i].DueBlock, menus[i].FromBlock = menus[i].Due(), began
+			menus[i].DueBlock, menus[i].DueAtStart, menus[i].FromBlock = due, due == 0, began
 		}
 	}
 	var earliest uint64
