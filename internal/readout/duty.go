@@ -283,3 +283,11 @@ func (d *duty) resume(fill ids.Fill) (done bool) {
 func (d *duty) noteOutage(fill ids.Fill, block uint64, lostIDs bool) {
 	d.act(func(f *follower.Follower, _ time.Time) { f.NoteOutage(fill, block, lostIDs) })
 }
+
+// outagesSaved reports whether a fill's journal may go on. A restarted readout looks for outages only after the journal's
+// last mark, so that must not pass one whose note is not on disk.
+func (d *duty) outagesSaved(fill ids.Fill) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.follower.OutagesSaved(fill)
+}

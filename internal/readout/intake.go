@@ -36,6 +36,8 @@ type intake struct {
 	swept   ids.Fill // the files of the runs up to this one have been deleted
 	// mayHaveFiles reports whether an earlier process may have left files of a fill.
 	mayHaveFiles func(ids.Fill) bool
+	// mayJournal, if set, is MayJournal in buffer.Config.
+	mayJournal func(ids.Fill) bool
 	// cleaning deletes finished runs' files, so that the next run never waits for a disk that hangs.
 	cleaning  sync.WaitGroup
 	discarded follower.WrongHead // the last for which a run was taken afresh
@@ -177,7 +179,7 @@ func (in *intake) open(t *taking) (err error) {
 		Disk: disk.Uncached{Folder: disk.Folder(in.fillDir(t.Number))}, Fill: t.Number, Start: t.StartOn(time.Now()), Block: t.Block,
 		Depth: in.Site.ReadoutBuffer, SpillBytes: in.Site.SpillBytes, Spare: spillRoom(in.Env, disk.Folder(in.Dir).Space), Metrics: in.Metrics,
 		OnLack: func(r ids.Range) { in.lacked.add(fill, r) }, CheckClock: pace.Unhurried, New: !in.mayHaveFiles(t.Number), SiteVersion: in.SiteVersion,
-		Readout: in.Node.Index,
+		Readout: in.Node.Index, MayJournal: func() bool { return in.mayJournal == nil || in.mayJournal(fill.Number) },
 	})
 	return err
 }

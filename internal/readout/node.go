@@ -50,6 +50,7 @@ func Run(ctx context.Context, env node.Env) error {
 	r.intake.boards.BeamTime = r.duty.beamTime
 	r.intake.boards.Resumable, r.intake.boards.Resume = r.duty.resumable, r.duty.resume
 	r.intake.boards.NoteOutage, r.intake.boards.SaveOutages = r.duty.noteOutage, r.duty.awaitSave
+	r.intake.mayJournal = r.duty.outagesSaved
 	r.intake.boards.MasksOf = func(fill ids.Fill) []model.MaskChange {
 		return r.duty.state.Load().MasksOf(fill)
 	}

@@ -16,4 +16,14 @@ The only driver died while its counter stood still. The readout was killed withi
 
 **Cost.** After an outage, marks wait for two writes of the state file, or for one in each block if the feeder marks the gap in short steps. Any other mark costs one test of a flag. If a driver and then the readout restart within half a second, a block can get the flaw for a gap of under 50 ms.
 
-**Limit.** The beam comes first, so marks wait for at most a quarter of `readout_buffer`, and not for a disk that fails. A kill in that state can still lose the note.
+## A disk that was too slow
+
+The beam comes first, so marks wait for at most a quarter of `readout_buffer`, and not for a disk that fails. The fix's author listed a kill in that state as a known issue.
+
+**Cause.** The journal could then reach the disk before the note, and a restarted readout looks for outages only after the journal's last mark. The dispatcher had heard of the outage, but took each answer in place of the last.
+
+**Fix.** The journal is not written while such a note is unsaved, so a restarted readout finds the outage again. The dispatcher also keeps every note that it has heard, which serves a readout that comes back with no journal at all, and a spare.
+
+**Tests.** `TestTheJournalDoesNotPassAnOutageWhoseNoteIsNotOnDisk` and `TestTheDispatcherRemembersAnOutageThatARestartedReadoutHasForgotten`.
+
+**Cost.** Marks wait no longer than before. If only the state file cannot be written, the journal stands still from an outage on, under the alarm for that file. A restart then finds what it would on an old disk.

@@ -84,8 +84,8 @@ type follower struct {
 	unfed           bool          // likewise
 	lacked          ids.Set       // likewise
 	dropsAssumed    bool          // likewise
-	outages         wire.Outages  // likewise
 	elsewhere       ids.Set       // likewise
+	outages         wire.Outages  // all that it has told of, since a restart or a spare may not know them
 	relays          bool          // it has no marks of a late fill, and passes its grants on to a former holder
 	unreported      unreportedDrops
 	knownMasks      int           // how many changes of mask it is known to have
@@ -209,7 +209,9 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 	}
 	f.FillProgress, f.heard, f.synced, f.unsaved = s.FillProgress, true, s.Synced, s.Unsaved
 	f.missed, f.dropped, f.Early = s.Missed, s.Dropped, time.Duration(s.BeamNs) > now.Sub(t.start)+earlyBy
-	f.outages, f.dropsAssumed, f.placesSaved = s.Outages, s.DropsAssumed, s.PlacesSaved
+	f.dropsAssumed, f.placesSaved = s.DropsAssumed, s.PlacesSaved
+	f.outages.Away.AddSet(s.Outages.Away)
+	f.outages.Uncounted.AddSet(s.Outages.Uncounted)
 	t.stamps.inheritPlaces(s.Places) // at once, since this answer may end the wait for an announcement
 	f.elsewhere = s.Elsewhere
 	f.unfed, f.lacked, f.Ended = s.Unfed, s.Lacked, s.Ended && (!s.Unfed || !t.someStillWait)

@@ -37,3 +37,20 @@ func TestABlockIsNotGoodIfEveryReadoutsFeedersWereAwayInIt(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDispatcherRemembersAnOutageThatARestartedReadoutHasForgotten(t *testing.T) {
+	r := newSite(t, 1, 1)
+	r.startRun()
+	r.run(1100 * ms)
+	r.machines[0].diskHangs = true
+	r.run(100 * ms)
+	r.machines[0].duty.NoteOutage(1, 1, false)
+	r.run(100 * ms)
+	r.kill(0)
+	r.start(0)
+	r.run(2 * time.Second)
+	page, err := r.ledger.Blocks(userapi.BlockQuery{Run: 1})
+	if r.must(err); len(page.Blocks) < 3 || page.Blocks[0].Outage || !page.Blocks[1].Outage || page.Blocks[2].Outage {
+		t.Errorf("the blocks are %+v", page.Blocks)
+	}
+}

@@ -91,7 +91,7 @@ func (l *lead) blockReport(now time.Time, t *tracker) nodeapi.BlockReport {
 		}
 		menu, _ := t.stamps.menus.at(block)
 		report.Blocks = append(report.Blocks, model.BlockCut{
-			Block: block, First: v.Boundaries[block], End: v.Boundaries[block+1], Menu: menu, Outage: outage,
+			Block: block, First: v.Boundaries[block], End: v.Boundaries[block+1], Menu: menu, Outage: outage || v.Misplaced.Has(block),
 		})
 	}
 	complete := t.report.next+uint64(len(report.Blocks)) >= report.Total

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/wire"
 )
 
@@ -43,6 +44,9 @@ type Vote struct {
 	Boundaries []uint64
 	largest    uint64 // the most IDs in a block
 	widest     uint64 // the same by any one readout that counts, since a tie goes to a counter that lags
+	// Misplaced is the blocks that begin where no readout says so any more, as when a machine without cables has marked
+	// a readout's earlier blocks. They have other blocks' events, or lack their own.
+	Misplaced ids.Set
 	// The events before BeamNs are those below NextID.
 	NextID uint64
 	BeamNs int64
@@ -118,6 +122,7 @@ func (v *Vote) decide(ballots []*Ballot) bool {
 	if len(t.claims) == 0 || !t.final() && (!t.undisputed() || v.leapsTo(t.claims[0].first)) {
 		return false
 	}
+	v.checkStart(ballots)
 	if v.begin(t.claims[0].first); len(t.claims) > 1 {
 		v.findOutvoted(ballots)
 	}
@@ -127,6 +132,22 @@ func (v *Vote) decide(ballots []*Ballot) bool {
 		}
 	}
 	return true
+}
+
+// checkStart is called as a block ends. It finds out whether some readout that has marked the block's start still bears it out.
+func (v *Vote) checkStart(ballots []*Ballot) {
+	block, denied := v.Wanted(), false
+	for _, b := range ballots {
+		if first, marked := v.boundaryIn(b, block); marked && !b.Mute && len(v.Boundaries) > 0 {
+			if agreed := v.Boundaries[block]; first == agreed || touches(b.holeAt(first), agreed) {
+				return
+			}
+			denied = true
+		}
+	}
+	if denied {
+		v.Misplaced.Add(ids.One(block))
+	}
 }
 
 func (v *Vote) begin(first uint64) {
@@ -224,6 +245,7 @@ func (v *Vote) End(ballots []*Ballot) (consistent bool) {
 		return false
 	}
 	if beamNs%int64(v.Block) != 0 || nextID > v.Boundaries[last] {
+		v.checkStart(ballots)
 		v.Boundaries = append(v.Boundaries, nextID)
 	}
 	v.NextID, v.BeamNs, v.Ended = nextID, beamNs, true

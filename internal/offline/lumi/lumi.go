@@ -38,7 +38,7 @@ const (
 	// such a block, but so can an outage of all feeders, or event counters that stand still.
 	Empty Flaw = "empty"
 	// Outage means that all feeders were away for a part of the block. Collisions of that time may have got no ID, so
-	// its live time can be too high.
+	// its live time can be too high. A block that does not begin where the readouts' marks do has this flaw too.
 	Outage Flaw = "outage"
 	// Fallback means that stage two judged the block without the payload that its menu waits for.
 	Fallback Flaw = "fallback"

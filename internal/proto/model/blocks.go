@@ -217,6 +217,7 @@ type BlockCut struct {
 	Menu  string `json:"menu"`
 	Level int    `json:"prescale_level"`
 	// Outage means that the feeders of all readouts were away for a part of the block, so it may lack collisions that got no ID.
+	// It is also set if the block does not begin where the readouts' marks do.
 	Outage bool `json:"outage,omitempty"`
 }
 

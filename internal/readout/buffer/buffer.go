@@ -49,6 +49,8 @@ type Config struct {
 	Readout int
 	// Spare, if set, measures how many more bytes the disk has for this spill.
 	Spare func() int64
+	// MayJournal, if set, is asked before each write of the journal. While it says no, a restart finds only the earlier marks.
+	MayJournal func() bool
 	// OnLack, if set, is told of the events that a Read is about to give as Lost or Overflow.
 	OnLack  func(ids.Range)
 	Metrics *telemetry.Set

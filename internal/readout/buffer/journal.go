@@ -56,19 +56,26 @@ func (buf *Buffer) journalLoop(ctx context.Context) {
 		buf.witness.began = began
 		buf.mu.Unlock()
 
-		err := j.save(c)
-		if err != nil && buf.journalErr == nil {
-			slog.Error("cannot save the readout's journal: a restart would forget recent marks and releases", "run", buf.config.Fill, "error", err)
+		if buf.config.MayJournal == nil || buf.config.MayJournal() {
+			buf.saveJournal(&j, c, retractions)
 		}
-		buf.journalErr = err
-		buf.mu.Lock()
-		if buf.witness.written = retractions; err == nil && retractions == buf.witness.retractions {
-			buf.witness.released = c.released
-		}
-		buf.mu.Unlock()
 		// Spent files are deleted even if the save failed, since a full disk gets room only this way. After a restart
 		// their released events may read as Lost, but such a verdict loses to the real result.
 		buf.deleteSpill(spent)
+	}
+}
+
+// saveJournal writes a checkpoint that was taken after so many retractions.
+func (buf *Buffer) saveJournal(j *journal, c checkpoint, retractions int) {
+	err := j.save(c)
+	if err != nil && buf.journalErr == nil {
+		slog.Error("cannot save the readout's journal: a restart would forget recent marks and releases", "run", buf.config.Fill, "error", err)
+	}
+	buf.journalErr = err
+	buf.mu.Lock()
+	defer buf.mu.Unlock()
+	if buf.witness.written = retractions; err == nil && retractions == buf.witness.retractions {
+		buf.witness.released = c.released
 	}
 }
 

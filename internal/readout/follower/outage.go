@@ -15,3 +15,12 @@ func (f *Follower) NoteOutage(number ids.Fill, block uint64, lostIDs bool) {
 		}
 	})
 }
+
+// OutagesSaved reports whether a restart would find each of a fill's outages that no lost ID shows.
+func (f *Follower) OutagesSaved(number ids.Fill) bool {
+	fill, synced := f.state.fill(number), f.synced.fill(number)
+	if fill == nil || len(fill.Outages.Uncounted) == 0 {
+		return true
+	}
+	return synced != nil && len(fill.Outages.Uncounted.Minus(synced.Outages.Uncounted)) == 0
+}

@@ -16,8 +16,8 @@ import (
 
 // Follow fits a reported block to the end of the last one, and to the IDs that have been claimed in it.
 func (f *Fill) Follow(cut model.BlockCut) model.BlockCut {
-	if cut.Block > 0 {
-		cut.First = f.Span().End
+	if cut.Block > 0 && cut.First != f.Span().End { // an earlier dispatcher had other marks
+		cut.First, cut.Outage = f.Span().End, true
 	}
 	cut.End = max(cut.First, cut.End, f.Reach[cut.Block])
 	return cut
