@@ -30,10 +30,13 @@ func inFill(t *testing.T, test func(d *door, old, spare *nodeapi.Heartbeat)) {
 	})
 }
 
-// miss has a spare call until the holder has lost the place, while the dispatcher waits for that holder.
-func (d *door) miss(spare *nodeapi.Heartbeat) string {
+// miss has a spare call until the holder has lost the place, while the dispatcher waits for that holder, whose process has died.
+func (d *door) miss(spare *nodeapi.Heartbeat) string { return d.missWith(spare, 1) }
+
+func (d *door) missWith(spare *nodeapi.Heartbeat, halted float64) string {
 	dispatcher := &nodeapi.Heartbeat{Node: d.site.Nodes[1], Loads: []model.Load{{}}}
 	dispatcher.Metrics.Gauges = map[string]float64{"dispatching": 1, telemetry.Labelled("readout_awaited", "readout-0"): 1}
+	dispatcher.Metrics.Gauges[telemetry.Labelled("readout_halted", "readout-0")] = halted
 	return d.knock(2*time.Second, dispatcher, spare)
 }
 
@@ -72,6 +75,16 @@ func TestAHolderThatRebootsBesideASpareIsAskedForItsBacklog(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHolderThatMayOnlyBeCutOffIsAskedForWhatItHasSpilledSince(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		old.Backlog, old.Fed = 100*time.Millisecond, true
+		d.knock(2*time.Second, old, spare)
+		if at, left := d.missWith(spare, 0), d.lg.Orders().LeftBacklogFor(spare.Node); at != "spare" || left == nil || !left.At.SameAddress(old.Node) {
+			t.Errorf("the readout is at %s, and has left %+v", at, left)
+		}
+	})
 }
 
 func TestANewLeaderThatHearsNoReadoutTakesTheHolderToHaveABacklog(t *testing.T) {
@@ -167,13 +180,48 @@ func TestASitesOnlyReadoutGetsItsPlaceBackFromAnUncabledSpareForAnEndedFill(t *t
 	})
 }
 
-// Control lists an ended fill only while a readout that has its place holds it.
-func TestOpenBugASitesOnlyReadoutLosesTheBacklogOfAnEndedFillToASpare(t *testing.T) {
+func TestASitesOnlyReadoutKeepsTheBacklogOfAnEndedFillBesideASpare(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+			for _, n := range d.site.Of(site.Readout)[1:] {
+				if err := d.lg.SetStanding("op", userapi.SetStanding{Node: n.Name(), Standing: model.Absent}, d.now); err != nil {
+					t.Error(err)
+				}
+			}
+			fill := d.endWithBacklog(t, old, spare)
+			if newLeader { // which hears only the spare
+				old.Leftovers, spare.Refused = nil, true
+				d.lg.Heard(old, d.now)
+				d.roster = newRoster(len(d.site.Nodes), d.now)
+			}
+			moved := d.knock(time.Minute, spare) == "spare"
+			d.lg.Heard(spare, d.now)
+			orders := d.lg.Orders()
+			if late := orders.LateFill(fill); !moved || orders.LeftBacklogFor(spare.Node) == nil || late == nil || !slices.Equal(late.Unbuilt, []model.BlockIDs{{End: 100}}) {
+				t.Errorf("the place has moved (%v), and the orders have %+v and %+v", moved, orders.LeftBacklogs, orders.Late)
+				return
+			}
+			if err := d.lg.MoveReadout("op", spare.Node, d.now); err != nil || !d.lg.Orders().Finished(fill) {
+				t.Errorf("an operator cannot end the wait: %v", err)
+			}
+		})
+	}
+}
+
+func TestOpenBugASecondSpareDisplacesTheFirstHoldersBacklog(t *testing.T) {
 	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
-		fill := d.endWithBacklog(t, old, spare) // no other readout holds it
-		moved := d.knock(time.Minute, spare) == "spare"
-		d.lg.Heard(spare, d.now)
-		openbug.Expect(t, moved && d.lg.Orders().Finished(fill), "an ended fill is built through a spare only by other readouts' marks")
+		second := *spare
+		second.Node.Host = "second"
+		old.Backlog, old.Fed = time.Hour, true
+		d.knock(2*time.Second, old, spare)
+		d.knock(longestWaitForBacklog, spare)
+		d.miss(spare)
+		spare.Backlog = time.Hour
+		d.knock(2*time.Second, spare, &second)
+		d.knock(longestWaitForBacklog, &second)
+		moved := d.miss(&second) == "second"
+		named := slices.ContainsFunc(d.lg.Orders().LeftBacklogs, func(left model.LeftBacklog) bool { return left.At.SameAddress(old.Node) })
+		openbug.Expect(t, moved && !named, "a place remembers only one former holder with a backlog")
 	})
 }
 

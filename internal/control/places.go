@@ -239,18 +239,30 @@ func onTrial(lg *ledger.Ledger, holder site.Node) bool {
 // canLeaveBacklog reports whether a new holder would fetch the old one's backlog.
 func canLeaveBacklog(lg *ledger.Ledger) bool {
 	orders := lg.Orders()
-	return lg.SiteVersion() >= siteversion.Fourth && (len(orders.Open) > 0 || len(orders.LateBacklogs(orders.Epoch().Ended)) > 0)
+	return lg.SiteVersion() >= siteversion.Fourth && (len(orders.Open) > 0 || len(orders.LateBacklogs(orders.Epoch().Ended)) > 0 || lg.HasBacklog())
 }
 
 // noteLeftBacklog records the backlog of a holder that is losing its place, if that may have the only copy of some events.
-// A silent holder has lost its memory, and spills only what is older than half of readout_buffer.
+// A holder that has died has lost its memory, and spills only what is older than half of readout_buffer.
 func (l *leader) noteLeftBacklog(lg *ledger.Ledger, at site.Node, now time.Time) {
 	holder := l.roster.pulses([]ledger.Member{{Node: at}})[0]
 	backlog, known := l.roster.backlogOf(holder)
-	if l.roster.Late(holder, now) && (l.site.SpillBytes == 0 || known && backlog <= l.site.ReadoutBuffer/2) || known && backlog <= 0 || !canLeaveBacklog(lg) {
-		return
+	has := !known || backlog > 0
+	if l.roster.Late(holder, now) {
+		has = l.site.SpillBytes > 0 && (!known || backlog > l.site.ReadoutBuffer/2 || l.mayHaveSpilledSince(lg, at, now))
 	}
-	lg.LeaveBacklog(at, now)
+	if has && canLeaveBacklog(lg) {
+		lg.LeaveBacklog(at, now)
+	}
+}
+
+// mayHaveSpilledSince reports whether a silent holder may only be cut off, and have taken beam since its last heartbeat. That
+// doubt is not enough for a borrower, which has had no fragment, or to displace an earlier holder's backlog from the record.
+func (l *leader) mayHaveSpilledSince(lg *ledger.Ledger, at site.Node, now time.Time) bool {
+	m, _ := lg.Member(at.Name())
+	orders := lg.Orders()
+	return len(orders.Open) > 0 && !model.AllMasked(m.Node, orders.Masked) && m.Standing == model.Present &&
+		m.Place.BorrowedAt.IsZero() && orders.LeftBacklogFor(at) == nil && !l.roster.wordOn(at, now).halted
 }
 
 // waitForBacklog returns how much longer a late holder is waited for. If this leader has never heard it, the other readouts

@@ -47,6 +47,8 @@ func (l *leader) holderIsGone(lg *ledger.Ledger, m ledger.Member, holder health.
 type hearsay struct {
 	// dispatched means that a node is dispatching a fill, and missed that it waits for the readout or goes without it.
 	dispatched, missed bool
+	// halted means that the dispatcher finds the readout's process dead or stopped, with nothing in its spill.
+	halted bool
 	// connected means that some farm node has a connection to the readout, and unconnected that some has none.
 	connected, unconnected bool
 	// farmLate means that control misses some farm node's heartbeats as well.
@@ -63,6 +65,7 @@ func (r *roster) wordOn(readout site.Node, now time.Time) (w hearsay) {
 		}
 		if gauges := p.Metrics.Gauges; gauges["dispatching"] > 0 && len(p.Loads) > 0 {
 			w.dispatched = true
+			w.halted = w.halted || gauges[telemetry.Labelled("readout_halted", readout.Name())] > 0
 			w.missed = w.missed || gauges[telemetry.Labelled("readout_awaited", readout.Name())]+gauges[telemetry.Labelled("readout_skipped", readout.Name())] > 0
 		}
 		if p.Node.Role == site.Farm {

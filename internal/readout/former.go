@@ -77,15 +77,20 @@ func (f *formerHolder) worthWaitingFor(left *model.LeftBacklog, number ids.Fill)
 	return !left.GivenUp && !forced && !sameBacklog(f.writtenOff.Load(), left) || f.relayedWithin(answersWithin)
 }
 
+// givenUp reports whether a former holder neither answers nor is waited for.
+func (f *formerHolder) givenUp(left *model.LeftBacklog, fill ids.Fill) bool {
+	return !f.answers(left) && !f.worthWaitingFor(left, fill)
+}
+
 // relaysAll returns a fill that ended with a backlog before this machine had the place, if the former holder is to be asked
-// for that backlog.
+// for that backlog. If no other readout has the fill, that holds even once it is given up, since only a grant can then end the fill.
 func (f *formerHolder) relaysAll(fill ids.Fill) *model.LateFill {
 	left := f.left()
-	if left == nil || f.buffers(fill) != nil || !f.answers(left) && !f.worthWaitingFor(left, fill) {
+	if left == nil || f.buffers(fill) != nil {
 		return nil
 	}
 	for _, late := range f.state.Load().Orders.LateBacklogs(left.Fill) {
-		if late.Number == fill {
+		if late.Number == fill && (len(late.Unbuilt) > 0 || !f.givenUp(left, fill)) {
 			return late
 		}
 	}
@@ -95,11 +100,11 @@ func (f *formerHolder) relaysAll(fill ids.Fill) *model.LateFill {
 // elsewhere returns the IDs of a fill that cannot be sent until the former holder answers.
 func (f *formerHolder) elsewhere(fill ids.Fill) ids.Set {
 	left, h := f.left(), f.buffers(fill)
-	if left == nil || f.answers(left) {
+	if left == nil || f.answers(left) || !f.worthWaitingFor(left, fill) {
 		return nil
 	} else if late := f.relaysAll(fill); late != nil {
 		return ids.Of(ids.Range{First: late.Released, End: late.End})
-	} else if left.Fill != fill || h == nil || !f.worthWaitingFor(left, fill) {
+	} else if left.Fill != fill || h == nil {
 		return nil
 	}
 	return h.LostIn(left.Blocks, everyID)
@@ -117,7 +122,7 @@ func (f *formerHolder) anyElsewhere(left *model.LeftBacklog) bool {
 // first shortens the grant, and the builder asks again for the rest.
 func (f *formerHolder) mayHave(h *buffer.Buffer, g *wire.Grant) bool {
 	left := f.left()
-	if left == nil || left.Fill != g.Fill || !f.answers(left) && !f.worthWaitingFor(left, g.Fill) {
+	if left == nil || left.Fill != g.Fill || f.givenUp(left, g.Fill) {
 		return false
 	}
 	span := g.Events.Span()
@@ -241,7 +246,9 @@ func (l *formerLink) close() {
 // relay answers a grant as the former holder does. h is nil for a fill that this machine has never had.
 func (s *Sender) relay(ctx context.Context, h *buffer.Buffer, g *wire.Grant) error {
 	l := s.former
-	if left := l.left(); !l.answers(left) || l.ask(ctx, left, *g) != nil {
+	if left := l.left(); h == nil && left != nil && l.givenUp(left, g.Fill) {
+		return s.sendLost(g)
+	} else if !l.answers(left) || l.ask(ctx, left, *g) != nil {
 		return s.send(&wire.Piece{Answer: wire.NotYet}, nil, false)
 	}
 	if h != nil {
@@ -278,6 +285,10 @@ func (r *readout) serveBacklog(ctx context.Context, conn *link.Socket, in *wire.
 		if h := r.intake.bufferOf(g.Fill); h != nil && len(g.Events) > 0 {
 			return s.answerFrom(ctx, h, g)
 		}
-		return s.sendRecords(g, slices.Repeat([]uint32{wire.Lost}, int(g.Events.Len())), nil, false)
+		return s.sendLost(g)
 	})
+}
+
+func (s *Sender) sendLost(g *wire.Grant) error {
+	return s.sendRecords(g, slices.Repeat([]uint32{wire.Lost}, int(g.Events.Len())), nil, false)
 }

@@ -247,3 +247,19 @@ func (h *handover) awaitAnswering(want bool) {
 		}
 	}
 }
+
+func TestABacklogThatOnlyAFormerHolderHadIsLostOnceThatIsWrittenOff(t *testing.T) {
+	backlog := ids.Range{First: 10, End: 50}
+	h := newHandover(t, time.Nanosecond, func(s *follower.State) {
+		ended := s.Fills[0].Fill
+		ended.Ended = true
+		s.Fills, s.Orders.Open, s.Orders.Fill = nil, nil, &ended
+		s.Orders.Late = []model.LateFill{{
+			OpenFill: model.OpenFill{Fill: ended}, Released: backlog.First, End: backlog.End, Blocks: 1, Unbuilt: []model.BlockIDs{{End: backlog.End}},
+		}}
+	})
+	h.awaitNothingElsewhere()
+	if whole, answer := h.fetch(backlog); answer != wire.Sent || len(whole) > 0 {
+		t.Errorf("the answer is %v, with %v", answer, whole)
+	}
+}

@@ -24,6 +24,10 @@ The beam comes first, so marks wait for at most a quarter of `readout_buffer`, a
 
 **Fix.** The journal is not written while such a note is unsaved, so a restarted readout finds the outage again. The dispatcher also keeps every note that it has heard, which serves a readout that comes back with no journal at all, and a spare.
 
-**Tests.** `TestTheJournalDoesNotPassAnOutageWhoseNoteIsNotOnDisk` and `TestTheDispatcherRemembersAnOutageThatARestartedReadoutHasForgotten`.
+**What was wrong at first.** On real processes, with the farm killed too, the block was still good. Nobody told the new process which events had results, so their IDs seemed lost, and lost IDs account for an outage. They no longer do where an earlier process may have released them: in the first step after its journal's last mark, and from there on if it had the same feeder.
 
-**Cost.** Marks wait no longer than before. If only the state file cannot be written, the journal stands still from an outage on, under the alarm for that file. A restart then finds what it would on an old disk.
+**Tests.** `TestIDsThatAnEarlierProcessMayHaveReleasedDoNotAccountForAnOutage`, `TestTheJournalDoesNotPassAnOutageWhoseNoteIsNotOnDisk` and `TestTheDispatcherRemembersAnOutageThatARestartedReadoutHasForgotten`.
+
+**Cost.** Marks wait no longer than before. If only the state file cannot be written, the journal stands still from an outage on, under the alarm for that file. A restart then finds what it would on an old disk. If a readout and its driver restart together, a block that has really lost events can have the flaw `outage` as well.
+
+On real processes, with a state file that could not be replaced, a block with 6,456 of its 7,500 events was good before the fix.

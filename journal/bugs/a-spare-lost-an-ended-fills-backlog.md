@@ -12,7 +12,7 @@ After `backlog left`, a reboot of a readout moved its place to the spare, and th
 
 **Cost.** If the holder is dead, the backlog waits for `write_off_after` or for `node move`.
 
-**Still open.** On a site with one readout, no other has the fill's marks, so the backlog is not built through a spare. A place also remembers only one former holder.
+**Still open.** A place remembers only one former holder. A site with one readout [needed more](an-only-readouts-backlog-was-lost-to-a-spare.md).
 
 ## Two commands that gave up more than they said
 

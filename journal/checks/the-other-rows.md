@@ -69,8 +69,8 @@ At `f4af0feb`, 193 cases ran: those of rows G7 and J1, which include those three
 ## Leads
 
 - A board with ten hits a second that was dead for 6 s once left 17 blocks good, and a stuck last block was once good when the whole farm was killed at the stop. Fourteen directed tries repeated neither.
-- A holder that is only cut off, and spills after its last heartbeat, may lose that part of its backlog to a spare.
-- After a stop at site version 3 and then the finish, a new leader may list the run as not ended again. At version 3 an early start gives up on stalled feeders after 5 s.
+- A holder that is only cut off, and spills after its last heartbeat, may lose that part of its backlog to a spare. That was [reproduced and fixed](../bugs/a-cut-off-holders-spill-was-not-fetched.md).
+- After a stop at site version 3 and then the finish, a new leader may list the run as not ended again. That was [reproduced and fixed](../bugs/the-upgrade-did-not-store-a-returned-stop.md). At version 3 an early start gives up on stalled feeders after 5 s.
 - After a step back of control's clock, `history` seems to list later lines first.
 - Unmounts of a few milliseconds left stray files in the bare mount point.
 - A refill waits on a hung destination although a third is sound, only logs a spoiled source, and does not fill a first destination that has a new URL. `transfer` by command may restore a freed run into a bare mount point.

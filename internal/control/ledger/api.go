@@ -333,6 +333,8 @@ func (l *Ledger) Join(node site.Node, now time.Time) error { return l.presence.J
 
 func (l *Ledger) LeaveBacklog(holder site.Node, now time.Time) { l.presence.LeaveBacklog(holder, now) }
 
+func (l *Ledger) HasBacklog() bool { return l.orders.HasBacklog() }
+
 // BeamTime estimates the newest fill's beam time at some recent moment. There must be a fill.
 func (l *Ledger) BeamTime(at time.Time) time.Duration {
 	return l.fills.Reached(l.fills.Newest()) + at.Sub(l.txn.Now)

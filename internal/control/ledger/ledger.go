@@ -169,6 +169,7 @@ func (l *Ledger) Tick(now time.Time) {
 	l.blocks.Revive()
 	l.blocks.Rearchive()
 	l.deletions.ReviewKept()
+	l.orders.ReviewLeftFills()
 	l.endings.Settle()
 	l.leases.Expire()
 	l.pressure.step()

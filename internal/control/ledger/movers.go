@@ -246,12 +246,13 @@ func strangeStorage(mover, url string) string {
 }
 
 // FinishUpgrade is as in bulletin.Versions. At the fourth site version, it also has the movers guard the manifests that
-// have flags, as manifest.Manifest.Guard explains.
+// have flags, as manifest.Manifest.Guard explains, and stores that a stop has returned.
 func (l *Ledger) FinishUpgrade(who string, request userapi.FinishUpgrade, now time.Time) (siteversion.Version, error) {
 	before := l.SiteVersion()
 	version, err := l.versions.FinishUpgrade(who, request, now)
 	if before < siteversion.Fourth && l.SiteVersion() >= siteversion.Fourth {
 		l.transfers.RewriteFlaggedManifests()
+		l.runControl.StoreStandstills()
 	}
 	return version, err
 }

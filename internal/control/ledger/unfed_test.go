@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/ledger/tracker"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/format/segment"
@@ -322,5 +323,18 @@ func TestABacklogThatAStartHasLeftInTheSpillsIsNotClosedAsDeadTime(t *testing.T)
 		if late := r.Orders().LateFill(1); late == nil || late.Released != released || late.End != 150 || r.Runs()[0].Damaged > 0 || r.Runs()[0].Ended {
 			t.Errorf("the readouts are told %+v, and the run is %+v", late, r.Runs()[0])
 		}
+	}
+}
+
+func TestAStopThatReturnedAtSiteVersionThreeIsOnRecordOnceTheUpgradeIsFinished(t *testing.T) {
+	r := fedAt(t, siteversion.Third)
+	r.standStill()
+	r.pass(tracker.SilentAfter)
+	r.allRun(thisProgram)
+	_, err := r.FinishUpgrade("op", userapi.FinishUpgrade{To: siteversion.Fourth}, r.clock)
+	r.must(err)
+	r.pass(time.Second)
+	if r.elect(); !r.Runs()[0].ForRunControl().Ended {
+		t.Errorf("a new leader lists the run as %+v", r.Runs()[0])
 	}
 }

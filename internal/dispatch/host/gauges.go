@@ -48,6 +48,7 @@ func (g *healthGauges) update(env node.Env, n *Node, now time.Time) {
 	}
 	g.flag(env, "readout_awaited", readoutNames(h.Awaited))
 	g.flag(env, "readout_skipped", readoutNames(h.Skipped))
+	g.flag(env, "readout_halted", readoutNames(h.Halted))
 	g.flag(env, "readout_out_of_step", readoutNames(h.OutOfStep))
 	g.flag(env, "readout_slow", h.Slow)
 	g.flag(env, "readout_fetched_last", h.FetchedLast)

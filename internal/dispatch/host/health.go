@@ -12,6 +12,8 @@ type Health struct {
 	Dispatching bool
 	// Events wait for the Awaited readouts, and are built without the Skipped.
 	Awaited, Skipped, OutOfStep []int
+	// Halted is the readouts whose machines answer while their processes do not, and that had spilled nothing when last heard.
+	Halted []int
 	// Slow names the readouts that keep the dispatcher waiting, or else its own node.
 	Slow []string
 	// Rate is the beam's rate, in events a second.
@@ -38,6 +40,9 @@ func (n *Node) Health(now time.Time) Health {
 	h.PrescalesAt = d.PrescalesAt()
 	h.Rate, h.Slow = t.rate.perS, l.slow(now)
 	for i := range l.peers {
+		if l.peers[i].halted && t.readouts[i].Load.SpillFill == 0 {
+			h.Halted = append(h.Halted, i)
+		}
 		switch f := &t.readouts[i]; {
 		case l.skipped(i) || f.Ended && l.behind(t, i) && t.late == nil && !t.reachedStop(f):
 			if !l.masked(t, i) {

@@ -50,6 +50,8 @@ type tracker struct {
 	ordered *model.OpenFill
 	// late is nil unless the fill has ended in the ledger.
 	late *model.LateFill
+	// ledgersMarks stands in for the marks of the readouts that only relay a late fill. It is nil unless the orders give its blocks.
+	ledgersMarks *wire.FillProgress
 	// stopSeen is when this dispatcher first reported on the fill's stop.
 	stopSeen time.Time
 	// someStillWait means that a readout with a say has not given up on the stopped fill's feeders (unfed.go).
@@ -141,6 +143,7 @@ func (l *lead) track(now time.Time) {
 		}
 		if t.ordered, t.late = ordered, late; late != nil {
 			t.release(late.Built())
+			t.ledgersMarks = marksOf(late)
 		}
 		l.mute(t)
 		fills = append(fills, t)
@@ -196,6 +199,8 @@ func (t *tracker) observe(now, called time.Time, readout int, status *wire.Statu
 		s = status.Fills[i]
 		if f.relays = t.late != nil && s.OnlyRelays(); !f.relays && !called.IsZero() {
 			f.dating, f.answeredIn = dating{called.Add(-s.Clock.Beam), called.Add(-s.Clock.Age)}, now.Sub(called)
+		} else if f.relays && t.ledgersMarks != nil {
+			s.FillProgress = *t.ledgersMarks
 		}
 	}
 	if !f.heard && f.Counts() {

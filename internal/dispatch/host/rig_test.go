@@ -64,6 +64,8 @@ type machine struct {
 	diskErr error
 	amend   func(*wire.FillStatus) // changes its answers, if it is set
 	boot    model.Boot             // of its kernel, if the test gives one
+	// relays, if it is set, gives its answer for a late fill that it does not hold.
+	relays func(*model.LateFill) wire.FillStatus
 	// While diskHangs, a write of the state in written does not return.
 	diskHangs, writing bool
 	written            readout.State
@@ -432,6 +434,12 @@ func (r *rig) answer(m *machine, sent *wire.Call) wire.Status {
 			m.amend(&status.Fills[i])
 		}
 	}
+	state, _ := m.duty.State()
+	for _, late := range state.Orders.LateBacklogs(state.Orders.Epoch().Ended) {
+		if m.relays != nil && m.fills[late.Number] == nil {
+			status.Fills = append(status.Fills, m.relays(late))
+		}
+	}
 	status, err = wire.DecodeStatus(body(status.Append(nil)))
 	r.must(err)
 	return status
@@ -533,6 +541,8 @@ func (r *rig) try(a wire.Assign, able bool) (result wire.Result, over bool) {
 		}
 		if m.Node == nil {
 			able = false
+		} else if m.relays != nil && m.fills[fill] == nil {
+			continue
 		} else if state, _ := m.duty.State(); state.Fence(fill, a.Range, m.fills[fill] != nil && m.fills[fill].NextID >= a.Range.End) != wire.Sent {
 			able = false
 		}

@@ -66,6 +66,16 @@ type LateFill struct {
 	Released uint64 `json:"released"`
 	// Unfed is those of them that are dead time or incomplete because the readouts gave up on their feeders.
 	Unfed ids.Set `json:"unfed,omitempty"`
+	// Unbuilt is the blocks of the backlog that still lack results, in order. It is given only if every readout has left
+	// that backlog on a former holder, since no holder may then have the fill's marks.
+	Unbuilt []BlockIDs `json:"unbuilt,omitempty"`
+}
+
+// BlockIDs says that a block has the IDs from First up to End.
+type BlockIDs struct {
+	Block uint64 `json:"block"`
+	First uint64 `json:"first"`
+	End   uint64 `json:"end"`
 }
 
 // Settled is the first ID that feeders which return are asked for.

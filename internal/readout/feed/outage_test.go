@@ -113,3 +113,27 @@ func TestAnOutageJustAfterTheJournalsLastMarkIsNoted(t *testing.T) {
 		})
 	}
 }
+
+// The dispatcher has died too, so nobody tells the new process that the events after its journal's last mark have results.
+func TestIDsThatAnEarlierProcessMayHaveReleasedDoNotAccountForAnOutage(t *testing.T) {
+	const second = int64(time.Second)
+	for joinedNs, want := range map[int64][]bool{2 * second: {false, false}, 4 * second: {false, true}} {
+		withPiped(t, func(p *piped) {
+			config := buffer.Config{Disk: disktest.New(), Fill: 3, Start: p.fill.Start, Block: p.fill.Block, Depth: 2 * time.Second}
+			earlier, err := buffer.Open(config)
+			must(t, err)
+			must(t, errors.Join(earlier.Mark(0, 0, nil, nil), earlier.Mark(10, 0, nil, nil), earlier.Close(), p.Close()))
+			p.runFor(3 * time.Second)
+			p.Buffer, err = buffer.Open(config)
+			must(t, err)
+			var shown []bool
+			p.server = NewServer(Config{FirstBoard: 4, Boards: 2, MemoryBytes: 64 << 10, Metrics: p.metrics, NoteOutage: func(_ ids.Fill, _ uint64, lostIDs bool) { shown = append(shown, lostIDs) }})
+			p.stopAt(0)
+			p.runFor(2 * time.Second)
+			p.connect(hello2(0, 0, 0, 1), board.Encode(board.KindJoined, board.Mark{BeamNs: joinedNs, Fill: 3}), mark2(3, second, 5), mark2(3, 5*second, 9))
+			if p.runFor(time.Second); !slices.Equal(shown, want) {
+				t.Errorf("with a feeder that joined at %d ns, lost IDs account for the steps' outages: %v", joinedNs, shown)
+			}
+		})
+	}
+}

@@ -169,7 +169,7 @@ func (od *Orders) DoneWith(f *timeline.Fill) bool {
 }
 
 func (od *Orders) mayHold(readouts []int, f *timeline.Fill) bool {
-	return slices.ContainsFunc(readouts, func(i int) bool {
+	return od.onlyFormerHoldersHave(f) || slices.ContainsFunc(readouts, func(i int) bool {
 		return od.Beats.FillsEnded[i] < f.Number || slices.Contains(od.Beats.leftovers[i], f.Number) && od.Beats.awaited[i] != f.Number
 	})
 }

@@ -157,9 +157,10 @@ func (od *Orders) hosts() (hosts []site.Node) {
 	return hosts
 }
 
-// late lists the ended fills of which some readout still holds events, and apart from them those that are lost.
+// late lists the ended fills of which some readout or its former holder still holds events, and apart from them those that are lost.
 func (od *Orders) late() (late []model.LateFill, lost []ids.Fill) {
-	numbers := slices.Concat(slices.Collect(maps.Values(od.Beats.leftovers))...)
+	left := od.leftFills()
+	numbers := slices.Concat(append(slices.Collect(maps.Values(od.Beats.leftovers)), left)...)
 	slices.Sort(numbers)
 	for _, number := range slices.Compact(numbers) {
 		f := od.fills.Get(number)
@@ -186,6 +187,9 @@ func (od *Orders) late() (late []model.LateFill, lost []ids.Fill) {
 		l.CutShort, l.Unfed = f.CutShortNs > 0, f.Unfed.Within(ids.Range{End: l.Released})
 		if l.EndNs = f.EndNs; l.EndNs == 0 && f.Front.NextID == l.Released {
 			l.EndNs = f.Front.BeamNs
+		}
+		if slices.Contains(left, number) {
+			l.Unbuilt = f.UnbuiltBlocks()
 		}
 		late = append(late, l)
 	}

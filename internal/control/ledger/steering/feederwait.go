@@ -77,6 +77,16 @@ func (rc *RunControl) noteWait(f *timeline.Fill, report nodeapi.BlockReport) {
 	}
 }
 
+// StoreStandstills puts on record the standstills that site version 3 could not store.
+func (rc *RunControl) StoreStandstills() {
+	for _, f := range rc.fills.Open() {
+		if f.HasStoodStill() && !f.StoodStill {
+			f.StoodStill = true
+			rc.fills.Save(f)
+		}
+	}
+}
+
 // yieldToStart is called for each request for the next fill that only a fill which awaits its feeders holds up. It gives up
 // on those feeders once none is sending. The error tells the caller to ask again.
 func (rc *RunControl) yieldToStart(who string, f *timeline.Fill) error {

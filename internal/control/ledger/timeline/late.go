@@ -47,6 +47,27 @@ func (f *Fill) HasGapPastEnd() bool {
 	return past.First < past.End && !f.Claimed.Covers(past)
 }
 
+// UnbuiltBlocks lists the blocks whose events were in the readouts' spills as the fill ended, and do not all have results yet.
+func (f *Fill) UnbuiltBlocks() (unbuilt []model.BlockIDs) {
+	if !f.Settling || f.Released == nil || f.LastRun().Late {
+		return nil
+	}
+	add := func(cut *model.BlockCut) {
+		if rest := (ids.Range{First: max(cut.First, *f.Released), End: cut.End}); rest.First < rest.End && !f.Claimed.Covers(rest) {
+			unbuilt = append(unbuilt, model.BlockIDs{Block: cut.Block, First: cut.First, End: cut.End})
+		}
+	}
+	for number := f.FirstOpen; number < f.Count(); number++ {
+		if b := f.BlockAt(number); b != nil {
+			add(&b.BlockCut)
+		}
+	}
+	if f.Last != nil {
+		add(f.Last)
+	}
+	return unbuilt
+}
+
 // lateRuns lists the fill's late runs. If the fill is finished, the list ends with the run that would be opened next.
 func (f *Fill) lateRuns() (late []RunRecord) {
 	first := len(f.Runs)

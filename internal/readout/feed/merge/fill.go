@@ -16,6 +16,8 @@ type Fill struct {
 	Order  model.Fill
 	Buffer *buffer.Buffer
 	feed   *Feed
+	// takenNs is the beam time at which this process took the fill up.
+	takenNs int64
 
 	mu       sync.Mutex
 	merger   merger
@@ -43,7 +45,7 @@ func (feed *Feed) newFill(order model.Fill, buf *buffer.Buffer) *Fill {
 	// A start that seems to be far ahead means that the wall clock has been set back.
 	untilStart := min(max(order.Start.Sub(feed.config.Readout.Now()), 0), 2*model.StartLead)
 	return &Fill{
-		Order: order, Buffer: buf, feed: feed, moved: untilStart,
+		Order: order, Buffer: buf, feed: feed, takenNs: int64(buf.Lag(0)), moved: untilStart,
 		merger: merger{boards: feed.config.Boards, patience: buf.Depth() / 2, restarted: resumed || feed.config.Readout.Now().After(order.Start), head: head},
 	}
 }

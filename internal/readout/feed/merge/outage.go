@@ -5,6 +5,7 @@ package merge
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"valmont.example/kestrel/event"
@@ -37,10 +38,11 @@ func (f *Feeder) Joined(fill uint64, beamNs int64) {
 
 // noteOutage tells the readout if no lane was watching during a part of a step that the buffer is about to take.
 func (f *Fill) noteOutage(s step) {
-	all := unwatched{untilNs: s.beamNs}
+	all, joinedNs := unwatched{untilNs: s.beamNs}, int64(math.MaxInt64)
 	for _, l := range f.merger.lanes {
 		if !l.late {
 			all = unwatched{max(all.fromNs, l.unwatched.fromNs), min(all.untilNs, l.unwatched.untilNs)}
+			joinedNs = min(joinedNs, l.unwatched.untilNs)
 		}
 	}
 	if !f.Order.External || all.untilNs-all.fromNs < int64(shortestOutage) { // the synthetic detector's counter never stands still
@@ -74,9 +76,17 @@ func (f *Fill) noteOutage(s step) {
 	}
 	if max(gapNs, all.untilNs-f.liveNs) >= int64(shortestOutage) {
 		lostIDs := !span.Empty() && !arrived.Covers(span)
-		f.readout().NoteOutage(f.Order.Number, uint64(block), lostIDs)
+		f.readout().NoteOutage(f.Order.Number, uint64(block), lostIDs && !f.mayHaveResults(head.BeamNs, s.beamNs, joinedNs))
 		f.unsavedOutage = f.unsavedOutage || !lostIDs
 	}
+}
+
+// mayHaveResults reports whether an earlier process may have released a step's IDs without saving that. They then only seem
+// lost, and show no outage. That is so just after its journal's last mark, and from there on if it had the same feeders.
+func (f *Fill) mayHaveResults(fromNs, untilNs, joinedNs int64) bool {
+	resumed, _ := f.Buffer.Resumed()
+	savedNs := f.Buffer.RecalledNs()
+	return untilNs > savedNs && (resumed && fromNs <= savedNs || joinedNs > savedNs && joinedNs < f.takenNs)
 }
 
 // saveOutages puts the notes on disk before the buffer takes a step, since the journal or a release could otherwise take a
