@@ -129,7 +129,7 @@ var Steps = []Step{
 
 			"offline/transfer/manifest": "A manifest names the edition of its flags, and the recipe of its tables.",
 
-			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The starts of runs have IDs, and say how far they are final. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs. " +
+			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The starts of runs have IDs, and say how far they are final. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs, and may give those backlogs' blocks. " +
 				"A postponed change of menu says whether it was due at the fill's start. A fill's figures count its flagged blocks. A list of runs for a program that speaks this version leaves out repeated detectors.",
 
 			"proto/nodeapi": "A report of histograms names its blocks, and says whether its node is stopping. The answer about them says which runs are final. " +
