@@ -208,3 +208,25 @@ func TestAPayloadOfStageOneComesTooLateForTheBlocksThatAreTaken(t *testing.T) {
 		t.Errorf("a run that has ended takes it, with %v", err)
 	}
 }
+
+func TestOnlyBlocksWithADecisionAreSaidToHaveFallenBack(t *testing.T) {
+	r := newGateRig(t, waitFor(time.Second))
+	r.pass(6 * time.Second)
+	r.parkBlocks(5, 1, true)
+	r.pass(2 * time.Second)
+	for task := r.Lease("farm-0", r.clock); task != nil; task = r.Lease("farm-0", r.clock) {
+		r.nothingParked = len(task.Terms) > 0 && task.Terms[0].Block != 2 && task.Terms[0].Block != 3
+		r.must(r.finish(task))
+		if last := r.Status(r.clock).Conditions.LastFallback; len(r.used) == 0 && last.Name != "" {
+			t.Errorf("nothing is judged yet, and the status has %+v", last)
+		}
+	}
+	r.nothingParked = false
+	r.work(3 * time.Second)
+	r.wantUsed(". . -! -! .")
+	r.elect()
+	if last := r.Status(r.clock).Conditions.LastFallback; last.Blocks != (ids.Range{First: 2, End: 4}) {
+		t.Errorf("the status has %+v", last)
+	}
+	r.wantRanges(1, "2-3 fallback -")
+}

@@ -246,14 +246,15 @@ func (gs *Gates) settle(held *Lease, commit nodeapi.Commit) *tracker.SplitResult
 		if held.termsAt(i).Leave || len(decided[k]) == 0 {
 			left = append(left, k)
 		}
-		// A block with no decision gets its ranges too, so that they join up. They do not bind it.
+		// A block with no decision gets its ranges too, so that they join up. They do not bind it. It gets no fallback,
+		// which would tell the crew that its events were judged with a stale payload.
 		at, menus := gs.Fills.Get(k.Fill()).Spot(k.Block()), slices.Collect(maps.Keys(held.termsAt(i).Payloads))
 		for _, r := range gs.RangesFor(at, menus) {
 			if !slices.Contains(left, k) {
 				gs.tellMissedWait(at, r, menus)
 			}
 			recorded, found := gs.Payloads.Table.At(r.Name, at.Number, at.Block)
-			if found && recorded.State == model.Given && slices.Contains(left, k) { // it gives way only to a decision
+			if slices.Contains(left, k) && (r.State == model.FellBack || found && recorded.State == model.Given) { // which gives way only to a decision
 				continue
 			}
 			if !found || r.Payload() != recorded.Payload() || r.Cause != recorded.Cause {
