@@ -226,3 +226,22 @@ func TestAReadoutThatHoldsUpAStopOrIsOnlyUnheardLosesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestAStopDuringAReadoutsOutageKeepsTheLossInTheBanner(t *testing.T) {
+	r := newRig(t)
+	r.closes, r.nodes["readout-1"].down = false, true
+	r.dispatcher().Gauge("readout_awaited/readout-1").Set(1)
+	r.pass(25, nil)
+	r.run().Stop = true
+	for range 2 {
+		r.pass(15, nil)
+		r.shows("Stopping, waits for readout-1; about 19,000 lost events are not yet counted", view.Critical, "readout_silent", "readout_awaited")
+		r.elect()
+	}
+
+	r.nodes["readout-1"].down, r.run().Ended = false, true
+	r.dispatcher().Gauge("readout_awaited/readout-1").Set(0)
+	nodeapi.BlockLoss{Block: 18, Incomplete: 19_020}.Report(r.dispatcher().Set, 1)
+	r.pass(5, nil)
+	r.shows("Draining; run 1 has lost 19,020 events", view.Warning, eventsLost)
+}

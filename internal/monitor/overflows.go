@@ -53,6 +53,7 @@ func (v *overflows) follow(o *observation, s *site.Site, counted uint64, perS fl
 	v.followOutages(o, s, max(float64(counted), v.Floor), perS)
 	awaited, _ := o.dispatcherSays("readout_awaited")
 	_, dispatched := o.dispatcher()
+	holdsUpStop := false // a readout that has overflowed does, so its loss cannot be counted yet
 	for _, n := range o.Nodes {
 		out := v.Outages[n.Name]
 		if out == nil || o.waking && !o.late(n) { // it may have returned while control was away
@@ -60,7 +61,7 @@ func (v *overflows) follow(o *observation, s *site.Site, counted uint64, perS fl
 		}
 		needed := o.late(n) && n.Standing == model.Present && !o.allMasked(n)
 		if o.Run.Stop && needed {
-			o.WaitsFor = append(o.WaitsFor, n.Name)
+			o.WaitsFor, holdsUpStop = append(o.WaitsFor, n.Name), holdsUpStop || out.Overflowed
 		}
 		// A readout that the dispatcher does not wait for is cut off from control alone, or its loss is already being counted.
 		if out.Missed > out.Holds && !o.Run.Stop && needed && (!dispatched || slices.Contains(awaited, n.Name)) {
@@ -71,7 +72,7 @@ func (v *overflows) follow(o *observation, s *site.Site, counted uint64, perS fl
 			v.Floor = max(v.Floor, out.LostBefore+out.Missed-out.Holds)
 		}
 	}
-	if len(full) > 0 || !o.Rates.Known || o.Metrics.Gauges["spill_fill"] > 0 || o.Residence.Oldest > o.Residence.Limit {
+	if len(full) > 0 || holdsUpStop || !o.Rates.Known || o.Metrics.Gauges["spill_fill"] > 0 || o.Residence.Oldest > o.Residence.Limit {
 		v.Lagged = o.Time
 	} else if o.Time.Sub(v.Lagged) >= countedWithin {
 		v.Floor = 0

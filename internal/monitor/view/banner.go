@@ -85,6 +85,9 @@ func lasting(s model.Status) (text string) {
 	} else if lost > 0 {
 		text += fmt.Sprintf("; run %d has lost %s", s.Run.Number, Counted(lost, "event", "events"))
 	}
+	if s.OverflowEvents > 0 && stopping(s) { // until the stop, an alarm tells of them
+		text += "; about " + Counted(s.OverflowEvents, "lost event is", "lost events are") + " not yet counted"
+	}
 	if s.MaskedEvents > 0 && s.Masked.Empty() {
 		text += "; " + Counted(s.MaskedEvents, "event was", "events were") + " taken with boards masked"
 	}
