@@ -55,3 +55,24 @@ func TestTheCrewIsToldToBringBackAFarmThatIsAllSilent(t *testing.T) {
 	at := slices.IndexFunc(r.last.Alarms, func(a model.Alarm) bool { return a.Name == "farm_silent" })
 	r.says(r.last.Alarms[at].Action, "No event is built", "Bring them back")
 }
+
+func TestALossWhileControlIsAwayNamesItsBoard(t *testing.T) {
+	for _, restarted := range []bool{false, true} {
+		r := newRig(t)
+		r.closes = false
+		for second := range 18 {
+			if r.now = r.now.Add(time.Second); second < 6 {
+				r.spoil(beamRate, "7")
+				r.spoil(1, "2")
+			}
+			nodeapi.Heartbeat{Metrics: r.dispatcher().Report()}.PutOffLosses(r.dispatcher().Set)
+		}
+		if restarted {
+			r.elect()
+		}
+		r.lookNow()
+		r.pass(20, nil)
+		r.says(r.last.Alarms[0].Message, "Most of the incomplete ones lack board 7")
+		r.recorded("incomplete", "were away", "(at fault: board 7)", "6,006 events are lost")
+	}
+}

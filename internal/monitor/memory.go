@@ -3,6 +3,7 @@ package monitor
 import (
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
@@ -65,13 +66,15 @@ func (f *runFigures) hear(before, now telemetry.Snapshot) {
 	if d, earlier := now.Histograms["dimuon_mass_mev"], before.Histograms["dimuon_mass_mev"]; d.Count() > earlier.Count() {
 		f.DimuonMeV = f.DimuonMeV.Plus(d.Since(earlier))
 	}
-	for board, events := range telemetry.Family(now.Counters, "board_incomplete") {
-		if more := events - before.Counters[telemetry.Labelled("board_incomplete", board)]; more > 0 {
-			if f.Lacked == nil {
-				f.Lacked = map[string]int64{}
-			}
-			f.Lacked[board] += more
+}
+
+// lack adds events that have lacked each board.
+func (f *runFigures) lack(byBoard map[int]int64) {
+	for board, events := range byBoard {
+		if f.Lacked == nil {
+			f.Lacked = map[string]int64{}
 		}
+		f.Lacked[strconv.Itoa(board)] += events
 	}
 }
 

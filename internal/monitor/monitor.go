@@ -110,14 +110,18 @@ func (m *Monitor) look(s Snapshot) {
 	m.noticeAbsence(status.Time)
 	m.followMenu(s.InForce)
 	m.followRun(status.Run)
-	reports := m.readInbox()
+	reports, lacked := m.readInbox()
+	m.run.lack(lacked)
 
 	o := &observation{Status: &status, ledger: s, pulses: m.roster.pulses(s.Members, status.Time), waking: status.Time.Before(m.waking)}
 	o.causes, o.logbook, o.account = &m.causes, m.logbook, &m.account
 	if m.describe(o); len(o.spoilers.proven) > 0 {
-		m.run.Lacked = nil // it would blame sound boards
+		m.run.Lacked, lacked = nil, nil // they would blame sound boards
 	}
 	lost := m.countLosses(o, reports)
+	if len(lacked) > 0 {
+		lost = append(lost, logbook.Cost{Alarm: string(account.Incomplete), Lacked: lacked})
+	}
 	m.buffer.forecast(o)
 	o.stageTwoIdle = m.stageTwo.idle(o)
 	if o.Backlog.Segments > 0 || o.Backlog.Leases > 0 {
@@ -144,8 +148,10 @@ func (m *Monitor) look(s Snapshot) {
 	m.last = status
 }
 
-// readInbox enters the heartbeats that have come since the last look, and returns the losses that they report.
-func (m *Monitor) readInbox() (reports []account.Report) {
+// readInbox enters the heartbeats that have come since the last look, and returns the losses that they report, and how
+// many events have lacked each board.
+func (m *Monitor) readInbox() (reports []account.Report, lacked map[int]int64) {
+	lacked = map[int]int64{}
 	m.mu.Lock()
 	inbox := m.inbox
 	m.inbox = nil
@@ -166,8 +172,11 @@ func (m *Monitor) readInbox() (reports []account.Report) {
 		for fill, loss := range h.Losses {
 			reports = append(reports, account.Report{Fill: fill, BlockLoss: loss})
 		}
+		for board, events := range h.LackedBoards {
+			lacked[board] += events
+		}
 	}
-	return reports
+	return reports, lacked
 }
 
 // noticeAbsence records a period in which no control node was watching, because all were down, paused or without a

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -145,6 +146,7 @@ func (r *rig) lose(events uint64) {
 func (r *rig) spoil(events int64, board string) {
 	r.dispatcher().Counter("events_incomplete").Add(events)
 	r.dispatcher().Counter("board_incomplete/" + board).Add(events)
+	nodeapi.ReportLacked(r.dispatcher().Set, map[int]int64{must(strconv.Atoi(board)): events})
 	nodeapi.BlockLoss{Block: r.block(), Incomplete: uint64(events)}.Report(r.dispatcher().Set, 1)
 }
 

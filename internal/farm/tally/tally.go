@@ -19,11 +19,11 @@ import (
 func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 	t := newTally(metrics, m)
 	var incomplete, failed uint64
-	boards := map[uint16]uint64{}
+	boards := map[int]int64{}
 	for i := range sheet.Verdicts {
 		v := &sheet.Verdicts[i]
 		for _, board := range v.Boards {
-			boards[board] += v.Len()
+			boards[int(board)] += int64(v.Len())
 		}
 		if len(v.Boards) > 0 || v.Reason == parcel.Incomplete {
 			incomplete += v.Len()
@@ -40,8 +40,9 @@ func StageOne(metrics *telemetry.Set, m *menu.Menu, sheet *parcel.Sheet) {
 		}
 	}
 	for board, n := range boards {
-		t.add(telemetry.Labelled("board_incomplete", strconv.Itoa(int(board))), n)
+		t.add(telemetry.Labelled("board_incomplete", strconv.Itoa(board)), uint64(n))
 	}
+	nodeapi.ReportLacked(metrics, boards)
 	counts := sheet.Counts()
 	t.add("events_failed", failed)
 	t.add("events_incomplete", incomplete)

@@ -48,7 +48,8 @@ func TestEachEventCountsOnceOverBothStages(t *testing.T) {
 	}
 	if want := map[string]telemetry.Tally{
 		"line_passed/v": {0, 7, 1, 20}, "line_late/v": {1, 3}, "line_reached/v": {0, 5, 1, 3}, "line_fired/v": {0, 5}, "loss/3/0/prescaled/charm": {0, 20},
-		"menu_events/v": {model.StageOneJudged, 128, model.StageOnePassed, 27, model.StageTwoJudged, 8, model.StageTwoSaved, 5, model.StageOneDeferred, 9},
+		"events_lacking": {7, 2, 9, 2},
+		"menu_events/v":  {model.StageOneJudged, 128, model.StageOnePassed, 27, model.StageTwoJudged, 8, model.StageTwoSaved, 5, model.StageOneDeferred, 9},
 	}; !reflect.DeepEqual(report.Tallies, want) {
 		t.Errorf("the tallies are\n%v, want\n%v", report.Tallies, want)
 	}

@@ -43,6 +43,8 @@ type Cost struct {
 	From, To time.Time
 	// Run is the start time of the earliest run whose losses this cost may belong to.
 	Run time.Time
+	// Lacked is how many events have lacked each board. It serves only for a loss that no alarm has named.
+	Lacked map[int]int64
 }
 
 func (c Cost) addTo(a *model.Alarm) {

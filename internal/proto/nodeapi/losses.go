@@ -78,6 +78,19 @@ func (h Heartbeat) Losses(yield func(fill ids.Fill, loss BlockLoss) bool) {
 	}
 }
 
+// lackedTally counts, by board, the events that lack it. Unlike a counter, it also tells a new leader what it has missed.
+const lackedTally = "events_lacking"
+
+// ReportLacked adds to a node's next heartbeat how many events have lacked each board.
+func ReportLacked(metrics *telemetry.Set, byBoard map[int]int64) {
+	metrics.AddTally(lackedTally, byBoard)
+}
+
+// LackedBoards yields what the node has reported with ReportLacked.
+func (h Heartbeat) LackedBoards(yield func(board int, events int64) bool) {
+	h.Metrics.Tallies[lackedTally].All(yield)
+}
+
 // mostPutOff bounds the tallies of losses that a node keeps for control's return.
 const mostPutOff = 1024
 
@@ -91,7 +104,8 @@ func (h Heartbeat) PutOffLosses(metrics *telemetry.Set) {
 	for fill, loss := range h.Losses {
 		loss.Report(metrics, fill)
 	}
+	ReportLacked(metrics, maps.Collect(h.LackedBoards))
 	maps.DeleteFunc(h.Metrics.Tallies, func(name string, _ telemetry.Tally) bool {
-		return strings.HasPrefix(name, telemetry.Labelled(lossFamily, ""))
+		return name == lackedTally || strings.HasPrefix(name, telemetry.Labelled(lossFamily, ""))
 	})
 }
