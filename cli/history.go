@@ -17,6 +17,8 @@ func init() { commands = append(commands, newHistoryCommand, newAcknowledgeComma
 type historyRow struct {
 	model.Change
 	Alarm *model.AlarmRecord `json:"alarm,omitempty"`
+	// notBefore is its time, or that of a row that is known to be earlier. Control's clock may have been set back in between.
+	notBefore time.Time
 }
 
 func newHistoryCommand(o *options) *cobra.Command {
@@ -41,19 +43,27 @@ func newHistoryCommand(o *options) *cobra.Command {
 }
 
 func historyRows(changes []model.Change, alarms []model.AlarmRecord) (rows []historyRow) {
+	var latest time.Time
+	add := func(change model.Change, a *model.AlarmRecord) {
+		if change.Time.After(latest) {
+			latest = change.Time
+		}
+		rows = append(rows, historyRow{change, a, latest})
+	}
 	for _, change := range changes {
-		rows = append(rows, historyRow{Change: change})
+		add(change, nil)
 	}
 	for _, a := range alarms {
-		rows = append(rows, historyRow{model.Change{Time: a.Since, Who: "control", Action: "alarm start", Detail: a.Name + ": " + view.AtItsWorst(a)}, &a})
+		latest = a.Since
+		add(model.Change{Time: a.Since, Who: "control", Action: "alarm start", Detail: a.Name + ": " + view.AtItsWorst(a)}, &a)
 		for _, seen := range a.Acknowledgements {
-			rows = append(rows, historyRow{model.Change{Time: seen.Time, Who: seen.Who, Action: "acknowledge", Detail: a.Name}, &a})
+			add(model.Change{Time: seen.Time, Who: seen.Who, Action: "acknowledge", Detail: a.Name}, &a)
 		}
 		if !a.Ended.IsZero() {
-			rows = append(rows, historyRow{model.Change{Time: a.Ended, Who: "control", Action: "alarm end", Detail: a.Name}, &a})
+			add(model.Change{Time: a.Ended, Who: "control", Action: "alarm end", Detail: a.Name}, &a)
 		}
 	}
-	slices.SortStableFunc(rows, func(a, b historyRow) int { return a.Time.Compare(b.Time) })
+	slices.SortStableFunc(rows, func(a, b historyRow) int { return a.notBefore.Compare(b.notBefore) })
 	return rows
 }
 

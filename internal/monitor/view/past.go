@@ -35,6 +35,8 @@ type Entry struct {
 	Tone  Tone    `json:"tone"`
 	// Loss marks a run or an alarm that has cost events, and any critical alarm.
 	Loss bool `json:"loss,omitempty"`
+	// notBefore is the time of a change that came earlier. Control's clock may have been set back since.
+	notBefore float64
 }
 
 func unix(t time.Time) float64 { return float64(t.UnixMilli()) / 1000 }
@@ -47,8 +49,8 @@ func PastOf(p model.Past) Past {
 	if len(p.Points) > 0 {
 		past.From = min(past.From, unix(p.Points[0].Time))
 	}
-	if len(past.Log) > 0 {
-		past.From = min(past.From, past.Log[len(past.Log)-1].From)
+	for _, e := range past.Log {
+		past.From = min(past.From, e.From)
 	}
 	past.From = max(past.From, past.To-p.Span.Seconds())
 	return past
@@ -94,10 +96,12 @@ func logOf(p model.Past) []Entry {
 	for _, r := range p.Runs {
 		log = append(log, runEntry(p, r))
 	}
+	var latest float64
 	for _, c := range p.Changes {
-		log = append(log, Entry{Kind: "change", From: unix(c.Time), To: unix(c.Time), Title: c.Action, Text: changeText(c), Tone: Idle})
+		latest = max(latest, unix(c.Time))
+		log = append(log, Entry{Kind: "change", From: unix(c.Time), To: unix(c.Time), Title: c.Action, Text: changeText(c), Tone: Idle, notBefore: latest})
 	}
-	slices.SortStableFunc(log, func(a, b Entry) int { return cmp.Compare(a.From, b.From) })
+	slices.SortStableFunc(log, func(a, b Entry) int { return cmp.Compare(max(a.From, a.notBefore), max(b.From, b.notBefore)) })
 	slices.Reverse(log)
 	return log
 }
