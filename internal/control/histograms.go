@@ -149,10 +149,7 @@ func (l *leader) checkBacklog(growth []changes.Growth) {
 				}
 			})
 		}
-		g.BlockLength = runs[g.Run].Block
-		for _, mask := range runs[g.Run].Masks {
-			g.Masked = g.Masked.Union(mask.Boards)
-		}
+		g.Describe(runs[g.Run])
 	}
 	l.monitor.CheckBacklog(growth, time.Now())
 }

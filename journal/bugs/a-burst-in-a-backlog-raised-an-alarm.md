@@ -10,6 +10,6 @@
 
 **Test.** `TestABurstInABacklogThatArrivesAtOnceRaisesNothing`. The tester's script and both of row Z4 pass.
 
-**Cost.** A change that only adds entries, or takes few away, is missed again if the whole backlog arrives within three periods, as it was in `52283076`. `TestOpenBugFurtherEntriesThroughoutABacklogThatArrivesAtOnceRaiseNothing` shows that as an expected failure.
+**Cost.** A change that only adds entries, or takes few away, is missed again if the whole backlog arrives within three periods, as it was in `52283076`. That was [cured later](a-fast-backlog-hid-a-hot-channel.md).
 
 **What remains.** A change within one sum is dated from the sum's start, which is early but never late. By reading, a burst can still raise the alarm in a backlog whose entries for each event are also far below the usual, or if the burst has most of the sum's events.

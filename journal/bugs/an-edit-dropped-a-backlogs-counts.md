@@ -10,4 +10,4 @@
 
 **Cost.** There is one search of the cache when a run first gets a form that is no longer declared.
 
-**What remains.** A new leader has no former declarations, so it drops such counts if it takes over between the edit and their report. Curing that needs the former specs in the ledger or in the report. `TestOpenBugANewLeaderDropsARunsFirstCountsOfAnEditedForm` shows it as an expected failure.
+**What remains.** A new leader has no former declarations, so it drops such counts if it takes over between the edit and their report. Curing that needs the former specs in the ledger or in the report. That was [done later](a-new-leader-dropped-an-edited-forms-counts.md).

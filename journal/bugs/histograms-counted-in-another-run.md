@@ -10,4 +10,4 @@
 
 **Cost.** With control down, a node used to keep every count, perhaps in the wrong run. It now keeps 64 MiB of them, and after that only counts events as `eligible`.
 
-**What remains.** Stage one joins the events of one block between two reports. If a fill finishes and gets a late run within that time, and within that block, those events all go to one of the two runs. `TestOpenBugStageOneCountsABlockThatALateRunDividesInOneRun` shows it as an expected failure. It was found by reading, and no fix has been tried.
+**What remains.** Stage one joins the events of one block between two reports. If a fill finishes and gets a late run within that time, and within that block, those events all go to one of the two runs. That was [cured later](a-late-run-divided-a-blocks-counts.md).

@@ -19,4 +19,4 @@ A record is not ended in its first 10 s, or boards that take turns would push ev
 
 **Cost.** One more key in a fill's figures, and more records when several boards fail in turn.
 
-**Left.** A histogram for which no event of the run was eligible is not listed. Three things were seen once or twice and not traced: `payload_fallback` named 13 blocks where five fell back, a loss while control was away named no board, and a stop during a readout's outage took the loss out of the banner.
+**Left.** A histogram for which no event of the run was eligible is not listed. Three things were seen once or twice and not traced: `payload_fallback` named 13 blocks where five fell back, a loss while control was away named no board, and a stop during a readout's outage took the loss out of the banner. They were traced later: [the fallback](a-fallback-named-blocks-with-nothing-to-judge.md), [the board](a-loss-while-control-was-away-named-no-board.md) and [the stop](a-stop-took-a-loss-out-of-the-banner.md).

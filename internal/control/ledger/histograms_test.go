@@ -15,7 +15,7 @@ func TestAnEditOfHistogramsSurvivesARecovery(t *testing.T) {
 	r.pass(time.Second)
 	r.restore(nil)
 	r.recover()
-	if got, _ := r.FamilyHistograms("plotted"); string(got.Watch) != "second" {
-		t.Errorf("after a recovery the histograms are %q", got.Watch)
+	if got, _ := r.FamilyHistograms("plotted"); string(got.Watch) != "second" || len(got.Earlier) != 1 || string(got.Earlier[0].Watch) != "first" {
+		t.Errorf("after a recovery the histograms are %+v", got)
 	}
 }

@@ -30,8 +30,24 @@ type Growth struct {
 	// Blocks are those of the run that the counts may be from, and BlockLength is the beam time of each.
 	Blocks      ids.Set
 	BlockLength time.Duration
-	// Masked has the boards that were masked at any time in the run.
-	Masked parcel.Set
+	// Pieces has the same counts, as the nodes have divided them by block. It may be empty.
+	Pieces []Piece
+	// Masked has the boards that were masked at any time in the run, and maskedThen those that were in these blocks.
+	Masked, maskedThen parcel.Set
+}
+
+// Describe fills in what only the ledger knows of the growth's run.
+func (g *Growth) Describe(run model.RunInfo) {
+	const unmaskLag = 5 * time.Second // from the command to the first event that has the board again
+	g.BlockLength = run.Block
+	beamTime := func(block uint64) int64 { return run.OffsetNs + int64(block)*int64(run.Block) }
+	from, to := beamTime(g.Blocks.Span().First), beamTime(g.Blocks.Span().End)
+	for i, mask := range run.Masks {
+		g.Masked = g.Masked.Union(mask.Boards)
+		if mask.GivenNs < to && (i+1 == len(run.Masks) || from < run.Masks[i+1].GivenNs+int64(unmaskLag)) {
+			g.maskedThen = g.maskedThen.Union(mask.Boards)
+		}
+	}
 }
 
 // Backlog follows the histograms that have alarms, wherever a [Watcher] does not. Its zero value is ready, and it is not
@@ -88,10 +104,10 @@ type stretch struct {
 }
 
 // Check takes the counts that have arrived since the last call. taking is the run that is taking beam, or 0. The counts that
-// live follows there are left to it, and it is only told their blocks. Check returns a record if one is due to be stored.
+// live follows there are left to it, and it is only told their blocks, unless they are of another menu. Check returns a record if one is due to be stored.
 func (b *Backlog) Check(growth []Growth, live *Watcher, taking ids.Run, now time.Time) *BacklogRecord {
 	before := b.Findings()
-	if live.Source != b.Source {
+	if live.Source != b.Source && live.Source != 0 { // it is 0 until live has seen beam
 		if b.Source != 0 {
 			b.SourceSince = live.Run
 		}
@@ -99,10 +115,15 @@ func (b *Backlog) Check(growth []Growth, live *Watcher, taking ids.Run, now time
 	}
 	for _, g := range growth {
 		key := stretchKey{g.Run, g.Menu, g.Spec.ID()}
-		switch t := live.tracks[key.id]; {
-		case g.Run == taking && g.Run == live.Run && t != nil:
-			if t.blockLength = g.BlockLength; g.Spec.Stage == 2 {
-				t.blocks.AddSet(g.Blocks)
+		t := live.tracks[key.id]
+		followed := g.Run == taking && g.Run == live.Run && t != nil
+		switch {
+		case followed && !t.takes(g.Menu):
+			t.setAside(g.Histogram)
+			b.grow(key, g, live, now)
+		case followed:
+			if t.blockLength = g.BlockLength; g.Spec.Stage == 2 && len(g.Blocks) > 0 {
+				t.expect(g)
 			}
 		case g.Run >= b.SourceSince || g.Reference != nil:
 			b.grow(key, g, live, now)
@@ -112,6 +133,8 @@ func (b *Backlog) Check(growth []Growth, live *Watcher, taking ids.Run, now time
 	for _, key := range slices.SortedFunc(maps.Keys(b.stretches), inOrder) {
 		b.advance(key, now)
 	}
+	b.lend(live)
+	b.handOnMeant(live, now)
 	b.checked = now
 	b.forgetOld(now)
 
@@ -136,7 +159,8 @@ func (b *Backlog) grow(key stretchKey, g Growth, live *Watcher, now time.Time) {
 		}
 		b.stretches[key] = s
 	}
-	g.Cells = slices.Clone(g.Cells) // the windows keep the earlier sums
+	s.windows[0].keepPieces(g)
+	g.Cells, g.Pieces = slices.Clone(g.Cells), nil // the windows keep the earlier sums
 	for i, count := range s.Cells {
 		g.Cells[i] += count
 	}
@@ -174,6 +198,55 @@ func (b *Backlog) trackFor(key stretchKey, spec histogram.Spec, live *Watcher) *
 		return meant
 	})
 	return t
+}
+
+// lend gives live the usual counts that backlogs have learnt since it last judged any. It takes them only before its first
+// window of a run or menu, since the two may be at different luminosities while both are at work.
+func (b *Backlog) lend(live *Watcher) {
+	for id, t := range live.tracks {
+		if !t.unjudged || len(t.Found) > 0 {
+			continue
+		}
+		record, judged := b.Tracks[id], time.Time{}
+		var other *track
+		if at := slices.IndexFunc(b.menus, func(m *menuTracks) bool { return m.menu == t.Menu }); at >= 0 {
+			other = b.menus[at].tracks[id]
+		}
+		if other != nil {
+			record, judged = other.trackRecord, other.judged
+		}
+		if record.Menu != t.Menu || record.Windows == 0 || !judged.After(t.judged) && (t.Windows > 0 || !t.judged.IsZero()) {
+			continue
+		}
+		if other != nil {
+			record = other.record()
+		}
+		lent := newTrack(t.Spec, record)
+		t.usual, t.first, t.Windows, t.Levels, t.Apart = lent.usual, lent.first, lent.Windows, slices.Clone(lent.Levels), slices.Clone(lent.Apart)
+		t.judged, live.unsaved = judged, true
+	}
+}
+
+// handOnMeant has live take a change that was meant as usual, if it is the first to begin a later run.
+func (b *Backlog) handOnMeant(live *Watcher, now time.Time) {
+	b.Found = slices.DeleteFunc(b.Found, func(f lateFinding) bool {
+		t := live.tracks[f.ID]
+		if !f.Finding.Meant || f.Run >= live.Run || t == nil || !t.unjudged {
+			return false
+		}
+		t.forget(f.Row)
+		t.judged, live.unsaved, b.unsaved = now, true, true
+		for key, s := range b.stretches { // which may go on draining
+			if key.id == f.ID && s.found[f.Row] != nil {
+				s.track.forget(f.Row)
+				delete(s.found, f.Row)
+				for i := range s.windows {
+					delete(s.windows[i].streaks, f.Row)
+				}
+			}
+		}
+		return true
+	})
 }
 
 // advance judges a stretch's windows that are full, and lists the changes that they show.

@@ -163,6 +163,7 @@ func (t *track) follow(h model.Histogram, at Moment, newRun, newFill bool) {
 	}
 	if meant != nil {
 		t.setApart(meant)
+		t.judged = at.Time // so that no backlog's older counts undo this
 	}
 	// Other cuts or constants may rightly change an algorithm's table, but not the boards' data.
 	newMenu := at.Menu != t.Menu && !t.BuiltIn && len(t.Found) == 0

@@ -2,6 +2,7 @@ package changes
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/format/histogram"
@@ -30,7 +31,9 @@ type track struct {
 	// first is the earliest of the usual counts, which are each row's own (usual.go).
 	first   sample
 	windows [len(windowLengths)]window
-	judged  time.Time // when a window was last full
+	judged  time.Time // when a window was last full, or a change was taken as usual
+	// unjudged means that no window has been full since the restart. referred means that the histogram has a reference.
+	unjudged, referred bool
 	// blocks are those of the run that is taking beam from which stage two has given counts, since the windows were restarted.
 	blocks      ids.Set
 	blockLength time.Duration
@@ -65,6 +68,9 @@ type window struct {
 	start, before Place
 	excused       parcel.Set
 	streaks       map[int]streak // by row
+	// pieces are those of a backlog's counts (lasting.go). The first earlierPieces of them came in the last window.
+	pieces        []Piece
+	earlierPieces int
 }
 
 // beamUpTo is the least beam time that the window's counts cover. The run's first block and its latest may have given only
@@ -129,7 +135,7 @@ func (l *layout) unpack(p packed) (_ sample, sound bool) {
 // restart begins all windows at these counts of the run.
 func (t *track) restart(cells []uint64, events uint64, at Moment) {
 	before := at.Place
-	t.blocks = nil
+	t.blocks, t.unjudged = nil, true
 	if t.windows[0].streaks == nil { // a new leader cannot tell when a change began that shows from its first window on
 		before.Block = 0
 	}
@@ -138,8 +144,35 @@ func (t *track) restart(cells []uint64, events uint64, at Moment) {
 	}
 }
 
+// takes reports whether counts under a menu may be judged with the others. Another menu's cuts or constants may rightly give
+// other counts than the usual ones. But it must still agree with a reference, and it may have repaired a change.
+func (t *track) takes(menu string) bool { return menu == t.Menu || t.referred || len(t.Found) > 0 }
+
+// expect takes note of counts that the run is about to gain in stage two. That may be far behind the beam, so they have
+// their own blocks and masks.
+func (t *track) expect(g Growth) {
+	t.blocks.AddSet(g.Blocks)
+	t.windows[0].keepPieces(g)
+	for i := range t.windows {
+		w, first := &t.windows[i], g.Blocks.Span().First
+		w.start.Block, w.before.Block, w.excused = min(w.start.Block, first), min(w.before.Block, first), w.excused.Union(g.maskedThen)
+	}
+}
+
+// setAside keeps counts that the run is about to gain out of the windows.
+func (t *track) setAside(h model.Histogram) {
+	for i := range t.windows {
+		w, cells := &t.windows[i], slices.Clone(h.Cells)
+		for cell, count := range w.cells {
+			cells[cell] += count
+		}
+		w.cells, w.events = cells, w.events+h.Events
+	}
+}
+
 // advance judges the windows that are full, and reports whether the usual counts have changed.
 func (t *track) advance(h model.Histogram, at Moment) (learnt bool) {
+	t.referred = h.Reference != nil
 	for row := range t.Found {
 		if board := t.board(row); board >= 0 && at.Excused.Has(board) {
 			t.clear(row)
@@ -153,14 +186,21 @@ func (t *track) advance(h model.Histogram, at Moment) (learnt bool) {
 		if at.Time.Sub(w.began) < span-Period/2 && byBeam == 0 || byEvents == 0 {
 			continue
 		}
-		t.judged = at.Time
+		t.judged, t.unjudged = at.Time, false
 		counts, usual, against := t.between(w, h), t.usual, Finding{Histogram: t.Name, Length: length}
 		if r := h.Reference; r != nil {
 			usual, against.Reference = t.between(&window{}, model.Histogram{Events: r.Events, Cells: r.Cells}), r.Run
 		}
 		verdicts, common := t.compare(counts, usual)
 		// A backlog can bring several periods at once.
-		periods := func(row int) int { return t.periodsThatDiffer(counts, usual, row, max(min(byBeam, byEvents), 1)) }
+		lasting := sync.OnceValue(func() map[int]bool { return t.rowsThatDifferInPieces(w, usual, at.blockLength) })
+		periods := func(row int) int {
+			proven := t.periodsThatDiffer(counts, usual, row, max(min(byBeam, byEvents), 1))
+			if t.Found[row] == nil && lasting()[row] {
+				return max(proven, persistence)
+			}
+			return proven
+		}
 		switch {
 		case h.Reference != nil:
 			t.note(w, verdicts, against, periods)
@@ -171,7 +211,8 @@ func (t *track) advance(h model.Histogram, at Moment) (learnt bool) {
 			t.note(w, verdicts, against, periods)
 			learnt = t.unlearn(diluted) || learnt
 		}
-		*w = window{began: at.Time, blocks: at.blocks, cells: h.Cells, events: h.Events, start: at.Place, before: w.start, streaks: w.streaks}
+		*w = window{began: at.Time, blocks: at.blocks, cells: h.Cells, events: h.Events, start: at.Place, before: w.start, streaks: w.streaks, pieces: w.piecesInDoubt()}
+		w.earlierPieces = len(w.pieces)
 	}
 	return learnt
 }

@@ -286,7 +286,7 @@ func (b *Book) loadFor(p *reportedPart) (err error) {
 	return err
 }
 
-// merge leaves out the counts of a form that neither the run nor this leader knows.
+// merge leaves out the counts of a form that neither the run nor a former declaration has.
 func (b *Book) merge(p reportedPart, now time.Time) (err error) {
 	r, given := p.to, form{Family: p.declared.family, Given: p.declared.given}
 	r.reach[given.Family] = max(r.reach[given.Family], p.Blocks.End)
@@ -294,7 +294,7 @@ func (b *Book) merge(p reportedPart, now time.Time) (err error) {
 	for _, e := range p.entries {
 		spec := p.declared.specs[e.ID]
 		if r.forms[e.ID] == nil && spec == nil {
-			former := b.formerDeclaration(p.Menu, e.ID)
+			former := b.formerDeclaration(p.Menu, p.declared, e.ID)
 			if former == nil {
 				unknown++
 				continue

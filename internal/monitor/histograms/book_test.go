@@ -75,7 +75,7 @@ func (r *rig) putMenu(lines, histograms string) {
 	}
 	watch, err := m.WatchText()
 	r.must(err)
-	r.given[m.Family()] = model.FamilyHistograms{Watch: watch, Given: r.now}
+	r.given[m.Family()] = r.given[m.Family()].Edited(watch, r.now)
 	r.ForgetDeclared()
 	r.commit()
 }
@@ -323,6 +323,9 @@ func TestTheAlarmsGetEachRunsNewCountsOnce(t *testing.T) {
 	if g := growth[0]; g.Spec.Name != "sum" || g.Run != 2 || g.Menu != r.version || g.Events != 20 || g.Cells[1] != 20 || g.Blocks.Len() != 2 || g.Reference.Events != 7 {
 		t.Errorf("the growth is %+v", g)
 	}
+	if pieces := growth[0].Pieces; len(pieces) != 2 || pieces[0].Blocks == pieces[1].Blocks || pieces[0].Sum.Events() != 10 {
+		t.Errorf("its pieces are %+v", pieces)
+	}
 }
 
 func TestCountsThatWereUnderWayAtAnEditReachARunThatHadNone(t *testing.T) {
@@ -337,4 +340,47 @@ func TestCountsThatWereUnderWayAtAnEditReachARunThatHadNone(t *testing.T) {
 	}
 	r.want(userapi.HistogramQuery{Run: 1}, "pt 10 [0 10 0]")
 	r.want(userapi.HistogramQuery{Run: 2}, "pt 3 [0 3 0 0], pt~1 5 [0 5 0]")
+}
+
+func TestANewLeaderTakesCountsThatWereUnderWayAtAnEdit(t *testing.T) {
+	r := newRig(t, oneBin)
+	first := r.report(1, 10)
+	r.put(strings.Replace(oneBin, "[1,", "[3,", 1))
+	second := r.report(2, 5)
+	for range 20 { // as each start of a run does
+		r.put(strings.Replace(oneBin, "[1,", "[2,", 1))
+	}
+	r.newLeader()
+	r.add(first)
+	r.add(second)
+	r.add(r.report(2, 3))
+	r.want(userapi.HistogramQuery{Run: 1}, "pt 10 [0 10 0]")
+	r.want(userapi.HistogramQuery{Run: 2}, "pt 3 [0 3 0 0], pt~1 5 [0 5 0 0 0]")
+}
+
+func TestAFamilysEarlierHistogramsTakeBoundedRoom(t *testing.T) {
+	for size, want := range map[int]int{10: 16, 100_000: 2, 1 << 20: 1} {
+		var record model.FamilyHistograms
+		for edit := range byte(30) {
+			record = record.Edited(slices.Repeat([]byte{edit}, size), time.Time{})
+		}
+		if len(record.Earlier) != want || record.Earlier[0].Watch[0] != 28 {
+			t.Errorf("%d earlier texts of %d bytes are kept", len(record.Earlier), size)
+		}
+	}
+}
+
+func TestTheAlarmsSumHasAnotherMenusCountsOnlyOnceTheyAreTaken(t *testing.T) {
+	const watched = "sum: {of: toy_sum, x: sum, bins: [1, 0, 1], alarm: 5}"
+	r := newRig(t, watched)
+	r.add(r.report(1, 7))
+	r.putMenu(otherLines(0), watched)
+	r.add(r.report(1, 10))
+	for _, want := range []uint64{10, 17} {
+		found, err := r.WithAlarms(1, r.version)
+		if r.must(err); found[0].Events != want || found[0].Cells[1] != want {
+			t.Errorf("the sum is %+v, want %d events", found[0], want)
+		}
+		r.TakeGrowth()
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"slices"
+	"sync"
 	"time"
 
 	"valmont.example/kestrel/internal/format/histogram"
@@ -36,6 +37,8 @@ type declaration struct {
 	given      time.Time
 	references []ids.Run
 	specs      map[histogram.ID]*histogram.Spec
+	// earlier returns those that the ledger has from before the latest edits, the newest first.
+	earlier func() []*declaration
 }
 
 // Declared returns the histograms of a stored menu. The version must be whole, and without payloads.
@@ -67,17 +70,31 @@ func (b *Book) declaration(version string) (*declaration, error) {
 		if err != nil {
 			return nil, err
 		}
-		record = model.FamilyHistograms(earlier)
+		record = model.FamilyHistograms{Watch: earlier.Watch, Given: earlier.Given}
 	}
-	d := &declaration{family: m.Family(), given: record.Given, specs: map[histogram.ID]*histogram.Spec{}}
-	if len(record.Watch) > 0 {
-		if watch, err := menu.ParseWatch(record.Watch); err != nil {
-			b.config.Log.Warn("this program cannot read a menu's histograms", "menu", version, "error", err)
+	family, plots := m.Family(), slices.Concat(m.Plots(), boardwatch.Specs(b.config.Boards, m.Algorithms))
+	d := b.declare(family, record.Watch, record.Given, plots)
+	d.earlier = sync.OnceValue(func() (list []*declaration) {
+		for _, earlier := range record.Earlier {
+			list = append(list, b.declare(family, earlier.Watch, earlier.Given, plots))
+		}
+		return list
+	})
+	b.declared.Add(key, d)
+	return d, nil
+}
+
+// declare joins the histograms that a family was given to those that its menu has anyway.
+func (b *Book) declare(family string, text []byte, given time.Time, plots []histogram.Spec) *declaration {
+	d := &declaration{family: family, given: given, specs: map[histogram.ID]*histogram.Spec{}}
+	if len(text) > 0 {
+		if watch, err := menu.ParseWatch(text); err != nil {
+			b.config.Log.Warn("this program cannot read a menu's histograms", "family", family, "error", err)
 		} else {
-			d.Watch, d.Specs = record.Watch, watch.Specs
+			d.Watch, d.Specs = text, watch.Specs
 		}
 	}
-	for _, plot := range slices.Concat(m.Plots(), boardwatch.Specs(b.config.Boards, m.Algorithms)) { // the menu's own of that name takes its place
+	for _, plot := range plots { // the menu's own of that name takes its place
 		if !slices.ContainsFunc(d.Specs, func(s histogram.Spec) bool { return s.Name == plot.Name }) {
 			d.Specs = append(d.Specs, plot)
 		}
@@ -90,17 +107,21 @@ func (b *Book) declaration(version string) (*declaration, error) {
 	}
 	sum := sha256.Sum256(encode(d.DeclaredHistograms))
 	d.Edition = hex.EncodeToString(sum[:8])
-	b.declared.Add(key, d)
-	return d, nil
+	return d
 }
 
-// formerDeclaration returns the last one of a menu that had a form, or nil if none is in memory. The farm fills a form until
-// it hears of the edit, and reports later still.
-func (b *Book) formerDeclaration(version string, id histogram.ID) *declaration {
+// formerDeclaration returns the last one of a menu that had a form, or nil if neither this leader nor the ledger has one.
+// The farm fills a form until it hears of the edit, and reports later still.
+func (b *Book) formerDeclaration(version string, present *declaration, id histogram.ID) *declaration {
 	edits := b.edits.Load()
 	for back := range min(edits+1, mostDeclared) {
 		if d, known := b.declared.Get(declaredKey{version, edits - back}); known && d.(*declaration).specs[id] != nil {
 			return d.(*declaration)
+		}
+	}
+	for _, d := range present.earlier() {
+		if d.specs[id] != nil {
+			return d
 		}
 	}
 	return nil

@@ -23,18 +23,32 @@ type growthKey struct {
 
 // growth is the counts with one key that the alarms have not yet taken.
 type growth struct {
-	merged
-	blocks ids.Set
+	spec histogram.Spec
+	// sums is by the blocks that the reports have named.
+	sums map[ids.Range]*histogram.Sum
 }
 
 func (b *Book) noteGrowth(p reportedPart, spec *histogram.Spec, e histogram.Entry) {
 	key := growthKey{p.Run, p.Menu, e.ID}
 	if b.growth[key] == nil {
-		b.growth[key] = &growth{merged: merged{*spec, histogram.NewSum(spec.Cells())}}
+		b.growth[key] = &growth{*spec, map[ids.Range]*histogram.Sum{}}
 	}
 	g := b.growth[key]
-	g.blocks.AddSet(ids.Of(p.Blocks))
-	_ = g.sum.Add(e) // merge reports the error
+	if g.sums[p.Blocks] == nil {
+		g.sums[p.Blocks] = new(histogram.NewSum(spec.Cells()))
+	}
+	_ = g.sums[p.Blocks].Add(e) // merge reports the error
+}
+
+func (g *growth) total(key growthKey, reference *model.ReferenceHistogram) changes.Growth {
+	total := changes.Growth{Run: key.run, Menu: key.menu}
+	total.Spec, total.Cells, total.Reference = g.spec, make([]uint64, g.spec.Cells()), reference
+	for blocks, sum := range g.sums {
+		sum.AddTo(total.Cells)
+		total.Blocks.AddSet(ids.Of(blocks))
+		total.Events, total.Pieces = total.Events+sum.Events(), append(total.Pieces, changes.Piece{Blocks: blocks, Sum: sum})
+	}
+	return total
 }
 
 // TakeGrowth returns the counts that have arrived since the last call, for each histogram that a menu has given an alarm.
@@ -52,18 +66,17 @@ func (b *Book) TakeGrowth() iter.Seq[[]changes.Growth] {
 		cells := 0
 		for _, key := range slices.SortedFunc(maps.Keys(taken), func(x, y growthKey) int { return cmp.Compare(x.run, y.run) }) {
 			g := taken[key]
-			if cells += g.sum.Size(); cells > batchCells {
+			if cells += g.spec.Cells(); cells > batchCells {
 				if !yield(batch) {
 					return
 				}
-				batch, cells = nil, g.sum.Size()
+				batch, cells = nil, g.spec.Cells()
 			}
 			b.mu.Lock()
 			reference, err := b.reference(g.spec.Reference, key.id)
 			b.mu.Unlock()
 			if err == nil { // an error ends the term
-				h := model.Histogram{Spec: g.spec, Events: g.sum.Events(), Cells: g.sum.Cells(nil), Reference: reference}
-				batch = append(batch, changes.Growth{Histogram: h, Run: key.run, Menu: key.menu, Blocks: g.blocks})
+				batch = append(batch, g.total(key, reference))
 			}
 		}
 		yield(batch)

@@ -81,6 +81,8 @@ func (b *Book) Find(q userapi.HistogramQuery, now time.Time) (found model.RunHis
 
 // WithAlarms returns copies of a run's counts, for each histogram of a menu that has an alarm. The version is as for
 // [Book.Declared]. A histogram has a Reference only if it names that run.
+//
+// Counts under another menu are left out until [Book.TakeGrowth] has returned them, so that the alarms can set them aside.
 func (b *Book) WithAlarms(number ids.Run, version string) (found []model.Histogram, _ error) {
 	d, err := b.declaration(version)
 	if err != nil {
@@ -92,6 +94,12 @@ func (b *Book) WithAlarms(number ids.Run, version string) (found []model.Histogr
 	if err != nil {
 		return nil, err
 	}
+	untaken := map[histogram.ID][]growthKey{}
+	for key := range b.growth {
+		if key.run == number && key.menu != version {
+			untaken[key.id] = append(untaken[key.id], key)
+		}
+	}
 	for _, s := range d.Specs {
 		if s.Alarm == 0 {
 			continue
@@ -102,6 +110,13 @@ func (b *Book) WithAlarms(number ids.Run, version string) (found []model.Histogr
 		} else if counted != nil {
 			h.Events = counted.sum.Events()
 			counted.sum.AddTo(h.Cells)
+			for _, key := range untaken[id] {
+				other := b.growth[key].total(key, nil)
+				h.Events -= min(other.Events, h.Events)
+				for i, count := range other.Cells {
+					h.Cells[i] -= min(count, h.Cells[i])
+				}
+			}
 		}
 		if h.Reference, err = b.reference(s.Reference, id); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package model
 
 import (
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/format/histogram"
@@ -93,4 +94,29 @@ type FileHistograms struct {
 type FamilyHistograms struct {
 	Watch []byte    `json:"watch,omitempty"`
 	Given time.Time `json:"given"`
+	// Earlier has those from before the latest edits, the newest first. Nodes may still report counts of them.
+	Earlier []EarlierHistograms `json:"earlier,omitempty"`
+}
+
+// EarlierHistograms is what a family of menus had until an edit.
+type EarlierHistograms struct {
+	Watch []byte    `json:"watch,omitempty"`
+	Given time.Time `json:"given,omitzero"`
+}
+
+// Edited returns the record after the family has been given these histograms. It keeps the last form that differs, and as many
+// before it as fit in mostEarlierBytes.
+func (f FamilyHistograms) Edited(watch []byte, now time.Time) FamilyHistograms {
+	const mostEarlier, mostEarlierBytes = 16, 256 << 10
+	edited, bytes := FamilyHistograms{Watch: watch, Given: now.UTC()}, 0
+	for _, earlier := range slices.Concat([]EarlierHistograms{{f.Watch, f.Given}}, f.Earlier) {
+		if slices.Equal(earlier.Watch, watch) {
+			continue
+		}
+		if bytes += len(earlier.Watch); len(edited.Earlier) == mostEarlier || len(edited.Earlier) > 0 && bytes > mostEarlierBytes {
+			break
+		}
+		edited.Earlier = append(edited.Earlier, earlier)
+	}
+	return edited
 }

@@ -15,8 +15,13 @@ const (
 	// countsRoom bounds the bytes of the counts that wait for the next report. Beyond it, events are only counted as
 	// eligible, in at most missedRoom more.
 	countsRoom, missedRoom = 64 << 20, 16 << 20
-	// partBytes and missedBytes are about what a part takes while it is empty, and one of its missed counts.
-	partBytes, missedBytes = 400, 32
+	// byEventRoom is how much of countsRoom may go to parts that keep their events apart.
+	byEventRoom = 4 << 20
+	// partBytes, missedBytes and eventBytes are about what a part takes while it is empty, for one of its missed counts, and
+	// for an event that it keeps apart.
+	partBytes, missedBytes, eventBytes = 400, 32, 16
+	// mostStretches bounds the sums of one run in one report.
+	mostStretches = 16
 )
 
 // place says to which counts an event adds.
@@ -28,20 +33,41 @@ type place struct {
 	block  uint64
 	// stream keeps stage two's tasks apart, since a late run can begin within a block. Its events are in segments of their own.
 	stream uint64
+	// byEvent is for the counts that are kept event by event, so that they can still be divided where a late run begins.
+	byEvent bool
+}
+
+// eventEnd is where one event's entries end in a list.
+type eventEnd struct {
+	id  uint64
+	end int
 }
 
 // part is the counts of one place. It lists their entries for as long as that takes less memory, since a backlog can bring
 // a node a few events from each of thousands of blocks.
 type part struct {
 	place
-	id      uint64 // of one of its events
+	ids     ids.Range // reaches from the first to the last of its events
 	entries []uint32
+	events  []eventEnd        // if it is byEvent
 	counts  []uint64          // nil while the entries are listed
 	missed  map[uint32]uint64 // the counts of eligible events that found no room
 }
 
 func (p *part) bytes() int {
-	return partBytes + 4*cap(p.entries) + 8*len(p.counts) + missedBytes*len(p.missed)
+	return partBytes + 4*cap(p.entries) + eventBytes*cap(p.events) + 8*len(p.counts) + missedBytes*len(p.missed)
+}
+
+func (p *part) widen(id uint64) {
+	before := cmp.Or(p.ids, ids.One(id))
+	p.ids = ids.Range{First: min(before.First, id), End: max(before.End, id+1)}
+}
+
+// addEvent is for a part that is byEvent.
+func (p *part) addEvent(id uint64, eligible, entries []uint32) {
+	p.widen(id)
+	p.entries = append(append(p.entries, eligible...), entries...)
+	p.events = append(p.events, eventEnd{id, len(p.entries)})
 }
 
 func (p *part) add(entries []uint32) {
@@ -81,24 +107,45 @@ func addEntries(counts []uint64, entries []uint32) {
 	}
 }
 
-// add takes whole events of one place, of which one has this ID.
+// filledEvent is where one event ends in a list of eligible places, and in a list of entries.
+type filledEvent struct {
+	id                uint64
+	eligible, entries int
+}
+
+// add takes one event.
 func (h *Histograms) add(to place, id uint64, eligible, entries []uint32) {
+	h.addEvents(to, []filledEvent{{id, len(eligible), len(entries)}}, eligible, entries)
+}
+
+// addEvents takes whole events of one place.
+func (h *Histograms) addEvents(to place, events []filledEvent, eligible, entries []uint32) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	full := h.bytes >= countsRoom
 	if len(eligible) == 0 && (full || len(entries) == 0) || h.bytes >= countsRoom+missedRoom {
 		return
 	}
+	to.byEvent = h.bytes < byEventRoom
 	p := h.parts[to]
 	if p == nil {
-		p = &part{place: to, id: id}
+		p = &part{place: to}
 		h.parts[to] = p
 	} else {
 		h.bytes -= p.bytes()
 	}
+	var last filledEvent
+	for _, e := range events {
+		if to.byEvent {
+			p.addEvent(e.id, eligible[last.eligible:e.eligible], entries[last.entries:e.entries])
+		} else {
+			p.widen(e.id)
+		}
+		last = e
+	}
 	if full {
 		p.miss(eligible)
-	} else {
+	} else if !to.byEvent {
 		p.add(eligible)
 		p.add(entries)
 	}
@@ -128,7 +175,7 @@ func (g Gathered) Fills() (fills []ids.Fill) {
 	return slices.Compact(fills)
 }
 
-// RunCounts is what one stage has counted in one run, under one menu.
+// RunCounts is what one stage has counted in a stretch of one run, under one menu.
 type RunCounts struct {
 	Run  ids.Run
 	Menu string
@@ -141,6 +188,37 @@ type RunCounts struct {
 // Locator returns the run of an event, and its block in that run. The run is 0 if it is not final yet.
 type Locator func(fill ids.Fill, block, id uint64) (run ids.Run, blockInRun uint64)
 
+// locatedPart is a part whose events are all in one block of one run, or in no run yet.
+type locatedPart struct {
+	*part
+	run        ids.Run
+	blockInRun uint64
+}
+
+// appendLocated divides the part if a late run begins among its events. One that cannot be divided is left out then,
+// since it would bring counts to the wrong run.
+func (p *part) appendLocated(list []locatedPart, locate Locator) []locatedPart {
+	run, block := locate(p.fill, p.block, p.ids.First)
+	lastRun, _ := locate(p.fill, p.block, p.ids.End-1)
+	switch {
+	case run == lastRun:
+		return append(list, locatedPart{p, run, block})
+	case !p.byEvent && (run == 0 || lastRun == 0):
+		return append(list, locatedPart{part: p})
+	}
+	byRun, from := map[ids.Run]*part{}, 0
+	for _, e := range p.events {
+		run, block := locate(p.fill, p.block, e.id)
+		if byRun[run] == nil {
+			byRun[run] = &part{place: p.place}
+			list = append(list, locatedPart{byRun[run], run, block})
+		}
+		byRun[run].addEvent(e.id, nil, p.entries[from:e.end])
+		from = e.end
+	}
+	return list
+}
+
 // ByRun adds up the blocks of each run. It also returns the counts whose run is not final, without the earliest of them if
 // they take more than the room.
 func (g Gathered) ByRun(locate Locator) (sums []RunCounts, waiting Gathered) {
@@ -149,32 +227,46 @@ func (g Gathered) ByRun(locate Locator) (sums []RunCounts, waiting Gathered) {
 		stage  int
 		run    ids.Run
 	}
-	type group struct {
-		parts  []*part
-		blocks ids.Range
+	var located []locatedPart
+	for _, p := range g {
+		located = p.appendLocated(located, locate)
 	}
-	groups, waitingBytes := map[key]group{}, 0
-	for _, p := range slices.Backward(g) {
-		run, block := locate(p.fill, p.block, p.id)
-		if run == 0 {
-			if waitingBytes += p.bytes(); waitingBytes <= countsRoom+missedRoom {
-				waiting = append(waiting, p)
-			}
-			continue
+	groups, waitingBytes := map[key][]locatedPart{}, 0
+	for _, p := range slices.Backward(located) {
+		if k := (key{p.filler, p.stage, p.run}); p.run != 0 {
+			groups[k] = append(groups[k], p)
+		} else if waitingBytes += p.bytes(); waitingBytes <= countsRoom+missedRoom {
+			waiting = append(waiting, p.part)
 		}
-		k := key{p.filler, p.stage, run}
-		before := cmp.Or(groups[k].blocks, ids.One(block))
-		groups[k] = group{append(groups[k].parts, p), ids.Range{First: min(before.First, block), End: max(before.End, block+1)}}
 	}
 	slices.Reverse(waiting)
 	var sum []uint64
 	for k, group := range groups {
-		sum = slices.Grow(sum[:0], k.filler.Size)[:k.filler.Size]
-		clear(sum)
-		for _, p := range group.parts {
-			p.addTo(sum)
+		for _, parts := range stretchesOf(group, k.stage == 2 && k.filler.AlarmInStageTwo) {
+			sum = slices.Grow(sum[:0], k.filler.Size)[:k.filler.Size]
+			clear(sum)
+			for _, p := range parts {
+				p.addTo(sum)
+			}
+			blocks := ids.Range{First: parts[0].blockInRun, End: parts[len(parts)-1].blockInRun + 1}
+			sums = append(sums, RunCounts{k.run, parts[0].menu, blocks, k.filler.Encode(nil, sum)})
 		}
-		sums = append(sums, RunCounts{k.run, group.parts[0].menu, group.blocks, k.filler.Encode(nil, sum)})
 	}
 	return sums, waiting
+}
+
+// stretchesOf sorts one run's parts by block. If an alarm watches them it also divides them, since the sum of a whole backlog
+// cannot tell a lasting change from one burst. The cuts are at multiples of a power of two, so that all nodes' stretches fit together.
+func stretchesOf(parts []locatedPart, watched bool) (stretches [][]locatedPart) {
+	slices.SortFunc(parts, func(a, b locatedPart) int { return cmp.Compare(a.blockInRun, b.blockInRun) })
+	shift, from := 0, 0
+	for parts[len(parts)-1].blockInRun>>shift-parts[0].blockInRun>>shift >= mostStretches {
+		shift++
+	}
+	for i, p := range parts {
+		if watched && p.blockInRun>>shift != parts[from].blockInRun>>shift {
+			stretches, from = append(stretches, parts[from:i]), i
+		}
+	}
+	return append(stretches, parts[from:])
 }

@@ -23,8 +23,8 @@ const (
 
 // filling is the entries that a lane has made, and has not yet added to the node's counts.
 type filling struct {
-	place           // its filler is nil while the lane fills nothing
-	id       uint64 // of the last event
+	place    // its filler is nil while the lane fills nothing
+	events   []filledEvent
 	entries  menu.Entries
 	eligible []uint32
 	spent    bool // the stage is beyond its budget, so its events are only counted as eligible
@@ -37,7 +37,7 @@ func (l *lane) beginFilling() {
 		return
 	}
 	if filler, stage := h.fillerOf(j.Menu), 1+j.countedStage(); filler != nil && filler.Fills(stage) {
-		f.place, f.spent = place{filler, j.Menu.BaseVersion(), stage, j.Fill, j.Block, j.stream}, !h.mayFill(stage)
+		f.place, f.spent = place{filler: filler, menu: j.Menu.BaseVersion(), stage: stage, fill: j.Fill, block: j.Block, stream: j.stream}, !h.mayFill(stage)
 	}
 }
 
@@ -51,7 +51,7 @@ func (l *lane) fill(e *entry) {
 		l.endFilling()
 		f.block, f.spent = block, !h.mayFill(f.stage)
 	}
-	f.id = j.IDs[e.index]
+	defer f.endEvent(j.IDs[e.index])
 	if f.eligible = f.filler.AppendEligible(f.eligible, f.stage, l.evaluator); f.spent {
 		return
 	}
@@ -63,11 +63,22 @@ func (l *lane) fill(e *entry) {
 	}
 }
 
+// endEvent notes which of the entries are the last event's, if any are.
+func (f *filling) endEvent(id uint64) {
+	var last filledEvent
+	if len(f.events) > 0 {
+		last = f.events[len(f.events)-1]
+	}
+	if len(f.eligible) > last.eligible || len(f.entries.Places) > last.entries {
+		f.events = append(f.events, filledEvent{id, len(f.eligible), len(f.entries.Places)})
+	}
+}
+
 func (l *lane) endFilling() {
-	if f := &l.filling; f.entries.Work+len(f.eligible) > 0 {
-		l.config.Histograms.add(f.place, f.id, f.eligible, f.entries.Places)
+	if f := &l.filling; f.entries.Work+len(f.events) > 0 {
+		l.config.Histograms.addEvents(f.place, f.events, f.eligible, f.entries.Places)
 		l.config.Histograms.charge(f.stage, f.entries.Work)
-		f.entries, f.eligible = menu.Entries{Places: f.entries.Places[:0]}, f.eligible[:0]
+		f.entries, f.eligible, f.events = menu.Entries{Places: f.entries.Places[:0]}, f.eligible[:0], f.events[:0]
 	}
 }
 

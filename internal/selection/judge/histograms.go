@@ -156,6 +156,6 @@ func (h *Histograms) FillBoards(m *menu.Menu, fill ids.Fill, block uint64, e *ev
 		return 0
 	}
 	entries, read := filler.Boards(e, fair)
-	h.add(place{filler, m.BaseVersion(), 1, fill, block, 0}, e.ID, nil, entries)
+	h.add(place{filler: filler, menu: m.BaseVersion(), stage: 1, fill: fill, block: block}, e.ID, nil, entries)
 	return read
 }

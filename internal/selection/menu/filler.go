@@ -24,6 +24,8 @@ type Filler struct {
 	// Watch is nil if no histogram can be filled aside.
 	Watch *Watch
 	Size  int
+	// AlarmInStageTwo says that one of stage two's histograms has an alarm.
+	AlarmInStageTwo bool
 
 	placed         []placedHistogram
 	passing, aside [2]chosenGroups // by the stage that chooses the events
@@ -121,6 +123,7 @@ func NewFiller(m *Menu, specs []histogram.Spec, watch *Watch) (*Filler, error) {
 		if err != nil {
 			return nil, err
 		}
+		f.AlarmInStageTwo = f.AlarmInStageTwo || s.Alarm > 0 && s.Stage == 2
 		if groups[key] == nil {
 			groups[key] = f.addGroup(key)
 		}

@@ -37,7 +37,7 @@ func (me *Menus) EditHistograms(who string, edit HistogramEdit, now time.Time) e
 		return err
 	}
 	me.answers.Confirm()
-	record := model.FamilyHistograms{Watch: edit.Watch, Given: now.UTC()}
+	record := before.Edited(edit.Watch, now)
 	me.Histograms[edit.Family], me.Dirty[HistogramsPrefix+edit.Family] = record, record
 	if !slices.Equal(before.Watch, edit.Watch) {
 		me.NoteHistogramEdit(who, edit.Version, now)

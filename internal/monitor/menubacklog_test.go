@@ -1,0 +1,117 @@
+package monitor
+
+import (
+	"slices"
+	"testing"
+
+	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/monitor/changes"
+	"valmont.example/kestrel/internal/proto/model"
+)
+
+// judgingRig has stage two judge the blocks of run 1 and later runs, under any menu.
+type judgingRig struct {
+	*rig
+	sums map[ids.Run]model.Histogram
+}
+
+func newJudgingRig(t *testing.T) *judgingRig {
+	return &judgingRig{newRig(t), map[ids.Run]model.Histogram{}}
+}
+
+func (r *judgingRig) sum(run ids.Run) model.Histogram {
+	if sum, found := r.sums[run]; found {
+		return sum
+	}
+	return massGrowth(run, 0, 0, 1).Histogram
+}
+
+// judge brings one block of the newest run in each second, or none if peak is 0. It reports whether the alarm is raised then.
+func (r *judgingRig) judge(seconds int, menu string, peak int) (raised bool) {
+	r.pass(seconds, func() {
+		var growth []changes.Growth
+		if run := r.run().Number; peak > 0 {
+			sum := r.sum(run)
+			g := massGrowth(run, sum.Events/100, sum.Events/100+1, peak)
+			g.Menu, sum.Cells = menu, slices.Clone(sum.Cells)
+			sum.Events, sum.Cells[peak] = sum.Events+100, sum.Cells[peak]+100
+			r.sums[run], growth = sum, append(growth, g)
+		}
+		r.CheckBacklog(growth, r.now)
+		r.CheckContents(func(run ids.Run, _ string) ([]model.Histogram, error) { return []model.Histogram{r.sum(run)}, nil }, r.now)
+	})
+	raised, _ = r.logbook.Raised(histogramChanged)
+	return raised
+}
+
+func TestWhatABacklogHasShownToBeUsualCountsInTheNextFill(t *testing.T) {
+	for _, newLeader := range []bool{false, true} {
+		for peak, want := range map[int]bool{1: false, 2: true} {
+			r := newJudgingRig(t)
+			r.judge(5, "v", 0)
+			r.run().Ended = true
+			r.pass(1, nil)
+			r.judge(100, "v", 1)
+			if r.nextRun(); newLeader {
+				r.elect()
+			}
+			r.run().Fill = 2
+			r.judge(2, "v", 0)
+			if raised := r.judge(20, "v", peak); raised != want {
+				t.Errorf("with a new leader: %v, and the peak in bin %d, the alarm is raised: %v", newLeader, peak, raised)
+			}
+		}
+	}
+}
+
+func TestAMoveToOtherConstantsRaisesNoAlarmAndIsStillWatched(t *testing.T) {
+	r := newJudgingRig(t)
+	if r.judge(30, "v", 1) || r.judge(60, "moved", 2) {
+		t.Fatal("a sound detector raises the alarm")
+	}
+	if !r.judge(20, "moved", 1) {
+		t.Error("a fault after the move raises nothing")
+	}
+}
+
+func TestAnEarlierMenusBacklogIsNotLearntAsTheNewOnes(t *testing.T) {
+	r := newJudgingRig(t)
+	r.judge(30, "v", 1)
+	r.ledger.InForce.Version = "w"
+	if r.judge(15, "v", 1) || r.judge(60, "w", 2) {
+		t.Fatal("a sound detector raises the alarm")
+	}
+	if !r.judge(20, "w", 1) {
+		t.Error("a fault after the switch raises nothing")
+	}
+}
+
+func TestAMoveThatRepairsAChangeEndsItsAlarm(t *testing.T) {
+	r := newJudgingRig(t)
+	if r.judge(30, "v", 1) || !r.judge(20, "v", 2) || r.judge(20, "moved", 1) {
+		t.Errorf("the history has %+v", r.records(histogramChanged))
+	}
+}
+
+func TestAChangeInABacklogThatIsCalledUsualIsUsualForTheBeamToo(t *testing.T) {
+	r := newJudgingRig(t)
+	r.judge(30, "v", 1)
+	r.nextRun()
+	r.judge(5, "v", 0)
+	r.run().Ended = true
+	if r.pass(1, nil); !r.judge(20, "v", 2) {
+		t.Fatal("a changed backlog raises no alarm")
+	}
+	r.Acknowledge("", histogramChanged, "ada", true, true, r.now)
+	if !r.judge(5, "v", 0) {
+		t.Error("the alarm ends before the next run")
+	}
+	r.nextRun()
+	r.judge(2, "v", 0)
+	if r.judge(60, "v", 2) {
+		t.Fatal("a change that was meant is still named")
+	}
+	if !r.judge(20, "v", 1) {
+		t.Error("the new counts have not become usual")
+	}
+}
