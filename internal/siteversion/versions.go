@@ -129,10 +129,10 @@ var Steps = []Step{
 
 			"offline/transfer/manifest": "A manifest names the edition of its flags, and the recipe of its tables.",
 
-			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. The starts of runs have IDs, and say how far they are final. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs, and may give those backlogs' blocks. " +
+			"proto/model": "A store's place says where its proof lies. A menu has the histograms of its file. A family of menus keeps its histograms from before the latest edits. The starts of runs have IDs, and say how far they are final. The status says whether commits may be lost. A run says whether it awaits its feeders. The orders name the former holders that have backlogs, and may give those backlogs' blocks. " +
 				"A postponed change of menu says whether it was due at the fill's start. A fill's figures count its flagged blocks. A list of runs for a program that speaks this version leaves out repeated detectors.",
 
-			"proto/nodeapi": "A report of histograms names its blocks, and says whether its node is stopping. The answer about them says which runs are final. " +
+			"proto/nodeapi": "A report of histograms names its blocks, and says whether its node is stopping. A heartbeat tallies the events that lack each board. The answer about them says which runs are final. " +
 				"A store says whether its mount leaves no note on its machine. A readout says how long its backlog is, and a farm node how much room it has for releases. " +
 				"Samples of the boards say which events they are from, and may have checksums and the results of searches. A report of blocks says whose feeders a stop waits for, and whether only spilled events are left, which may be waiting for room. The previous program can ignore all of that.",
 
