@@ -30,4 +30,4 @@ The beam comes first, so marks wait for at most a quarter of `readout_buffer`, a
 
 **Cost.** Marks wait no longer than before. If only the state file cannot be written, the journal stands still from an outage on, under the alarm for that file. A restart then finds what it would on an old disk. If a readout and its driver restart together, a block that has really lost events can have the flaw `outage` as well.
 
-On real processes, with a state file that could not be replaced, a block with 6,456 of its 7,500 events was good before the fix.
+On real processes, with a state file that could not be replaced, a block with 6,456 of its 7,500 events was good before the fix. It had the flaw after it, whether or not the farm was killed too.
