@@ -337,6 +337,10 @@ func (j *job) Suspect() (resolved func()) { return j.turn.mover.losses.suspect()
 
 // Lost is as in transfer.Supervisor. An attempt waits only for its first loss, which is enough to stop all freeing.
 func (j *job) Lost(ctx context.Context, loss *verify.LossError) {
+	if loss.To != j.to.URL {
+		j.turn.reportLoss(loss)
+		return
+	}
 	var recorded <-chan struct{}
 	var known bool
 	if j.turn.locked(func() { recorded, known = j.noteLoss(loss), j.lossRecorded }); known || recorded == nil {

@@ -64,6 +64,30 @@ func TestASuspicionPausesFreeingEvenOfABatchThatHasBeenChecked(t *testing.T) {
 	})
 }
 
+func TestALossAtAnotherDestinationIsNotCountedAgainstTheJobsOwn(t *testing.T) {
+	m := inTurn(t)
+	own, other := m.turn.newJob(nodeapi.RunWork{}, site.Destination{URL: "file:///tape"}), m.turn.newJob(nodeapi.RunWork{}, site.Destination{URL: "file:///disk"})
+	m.turn.jobs[jobKey{0, other.to.URL}] = other
+	for range 2 {
+		own.Lost(t.Context(), &verify.LossError{To: other.to.URL, Blocks: ids.Of(ids.One(3))})
+	}
+	if len(own.has.Lost) > 0 || !other.has.Lost.Has(3) || len(m.losses.unrecorded()) != 1 {
+		t.Errorf("the jobs have lost %v and %v, and %d losses wait", own.has.Lost, other.has.Lost, len(m.losses.unrecorded()))
+	}
+}
+
+func TestAMoverKeepsItsTurnWhileItSuspectsALoss(t *testing.T) {
+	m := inTurn(t)
+	m.turn.waitingSince["file:///tape"] = time.Now().Add(-time.Hour)
+	resolved := m.losses.suspect()
+	if m.isStuck() {
+		t.Error("it offers the turn to a mover that would go on freeing")
+	}
+	if resolved(); !m.isStuck() {
+		t.Error("it does not offer the turn once the suspicion is cleared")
+	}
+}
+
 func TestFindingADamagedManifestAgainDoesNotInterruptItsMending(t *testing.T) {
 	m, to, stopped := inTurn(t), site.Destination{URL: "file:///tape"}, false
 	j := m.turn.newJob(nodeapi.RunWork{}, to)

@@ -30,7 +30,7 @@ func (t *turn) passOnNotes(url string) error {
 	if err := t.ctx.Err(); err != nil {
 		return err
 	}
-	if err = destination.RemoveNotes(t.ctx, url, t.Turn, names...); err == nil {
+	if err = destination.RemoveNotes(t.ctx, url, t.markOf(url), t.Turn, names...); err == nil {
 		p.passedOn = nil
 	}
 	return err

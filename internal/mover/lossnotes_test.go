@@ -15,7 +15,7 @@ func TestACommandsNoteStaysUntilControlHasItsLoss(t *testing.T) {
 		url := work.policy.To[0].URL
 		work.mover, work.policy.FromRun = &mover{}, 5
 		for _, name := range []string{"lost-file-of-run-7-block-3", "lost-only-copy-of-run-4-block-0"} {
-			if err := destination.LeaveNote(t.Context(), url, name, ""); err != nil {
+			if err := destination.LeaveNote(t.Context(), url, "", name, ""); err != nil {
 				t.Fatal(err)
 			}
 		}

@@ -122,7 +122,7 @@ func Serve(ctx context.Context, c Config) {
 		report := nodeapi.MoverReport{Node: m.Node.Name(), Boot: m.Boot, Seq: seq, Policy: nodeapi.SumOfPolicy(m.Site.Transfer)}
 		if m.turn != nil {
 			m.turn.describe(&report)
-			report.Stuck = m.turn.stuckFor(time.Now()) > m.patience
+			report.Stuck = m.isStuck()
 		}
 		m.losses.describe(&report) // last, so that no block is reported as lost before its loss is
 		orders, err := m.Control.MoverSync(ctx, report)
@@ -139,6 +139,12 @@ func Serve(ctx context.Context, c Config) {
 	if m.turn != nil {
 		m.turn.await(stopGrace)
 	}
+}
+
+// isStuck reports whether the mover is to offer its turn to another. It does not while it suspects a loss, of which a
+// successor would know nothing.
+func (m *mover) isStuck() bool {
+	return m.turn.stuckFor(time.Now()) > m.patience && !m.losses.pauseFreeing()
 }
 
 // awaitReport waits until the next report is due. It returns false if ctx ends first.

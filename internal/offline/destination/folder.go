@@ -29,6 +29,10 @@ func (f Folder) path(name string) string { return filepath.Join(string(f), name)
 
 // ReadBack is as in Destination. It follows no link, which could lead back to a store.
 func (f Folder) ReadBack(ctx context.Context, name string, w io.Writer) error {
+	return copyUnlessEnded(ctx, w, func(w io.Writer) error { return f.readBack(ctx, name, w) })
+}
+
+func (f Folder) readBack(ctx context.Context, name string, w io.Writer) error {
 	in, _, err := f.openDirect(name)
 	if err != nil {
 		return err
@@ -120,8 +124,8 @@ func (f Folder) ReadAt(ctx context.Context, name string, p []byte, offset int64)
 }
 
 // Size is as in Destination.
-func (f Folder) Size(_ context.Context, name string) (int64, error) {
-	info, err := os.Lstat(f.path(name))
+func (f Folder) Size(ctx context.Context, name string) (int64, error) {
+	info, err := unlessEnded(ctx, func() (os.FileInfo, error) { return os.Lstat(f.path(name)) })
 	if err != nil {
 		return 0, err
 	}
@@ -129,8 +133,8 @@ func (f Folder) Size(_ context.Context, name string) (int64, error) {
 }
 
 // List is as in Destination.
-func (f Folder) List(context.Context) (names []string, _ error) {
-	entries, err := os.ReadDir(string(f))
+func (f Folder) List(ctx context.Context) (names []string, _ error) {
+	entries, err := unlessEnded(ctx, func() ([]os.DirEntry, error) { return os.ReadDir(string(f)) })
 	for _, e := range entries {
 		names = append(names, e.Name())
 	}

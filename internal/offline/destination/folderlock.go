@@ -55,6 +55,10 @@ func (f Folder) LockInTurn(ctx context.Context, turn Turn) (Writer, error) {
 	if err := durable.MakeDir(string(f), 0o777); err != nil {
 		return nil, err
 	}
+	return f.lockExisting(ctx, turn)
+}
+
+func (f Folder) lockExisting(ctx context.Context, turn Turn) (Writer, error) {
 	for {
 		file, err := os.OpenFile(f.path(lockName), os.O_CREATE|os.O_RDWR|unix.O_NOFOLLOW, 0o666)
 		if err != nil {
@@ -191,8 +195,8 @@ func (w *folderWriter) readLock() ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(w.lock, 0, ioBytes))
 }
 
-func (w *folderWriter) Held(context.Context) error {
-	text, err := w.readLock()
+func (w *folderWriter) Held(ctx context.Context) error {
+	text, err := unlessEnded(ctx, w.readLock)
 	if err == nil && !w.isNamedIn(text) {
 		return lockLost(string(w.Folder))
 	}

@@ -10,9 +10,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"valmont.example/kestrel/internal/util/durable"
 	"valmont.example/kestrel/internal/util/pace"
 )
 
@@ -83,12 +88,49 @@ func CheckMark(ctx context.Context, url, mark string) ([]string, error) {
 	case verdict.Retention == RetentionUnknown:
 		return nil, fmt.Errorf("%s lacks its mark, and %s, so Kestrel must assume that %w", url, verdict.Why, ErrStrange)
 	}
-	return nil, fmt.Errorf("%s lacks its mark, so %w", url, ErrStrange)
+	return nil, lacksMark(url)
 }
 
-// LeaveNote leaves a small file beside the marks at a URL. Marks lists it too.
-func LeaveNote(ctx context.Context, url, name, text string) error {
-	w, err := awaitMarksLock(ctx, url, Turn{})
+func lacksMark(url string) error { return fmt.Errorf("%s lacks its mark, so %w", url, ErrStrange) }
+
+// LockBeside is LockInTurn for a folder that lies directly in a destination. Unless mark is empty, it makes the folder only
+// beside that mark, and otherwise fails with ErrStrange. So a bare mount point gets no folder, and hence no file either.
+func LockBeside(ctx context.Context, mark string, d Destination, turn Turn) (Writer, error) {
+	folder, local := d.(Folder)
+	if !local || mark == "" {
+		return d.LockInTurn(ctx, turn)
+	}
+	if err := folder.makeBeside(mark); err != nil {
+		return nil, err
+	}
+	return folder.lockExisting(ctx, turn)
+}
+
+// makeBeside keeps the destination open from the look at its mark on, so no unmount can come between the two steps.
+func (f Folder) makeBeside(mark string) error {
+	above, name := filepath.Dir(string(f)), filepath.Base(string(f))
+	top, err := os.OpenFile(above, unix.O_PATH|unix.O_DIRECTORY, 0)
+	if err == nil {
+		defer func() { _ = top.Close() }() // only a path
+		err = unix.Fstatat(int(top.Fd()), filepath.Join(marksFolder, mark), new(unix.Stat_t), unix.AT_SYMLINK_NOFOLLOW)
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return lacksMark(Folder(above).URL())
+	} else if err != nil {
+		return fmt.Errorf("looking for the mark of %s: %w", above, err)
+	}
+	if err := unix.Mkdirat(int(top.Fd()), name, 0o777); err != nil && !errors.Is(err, fs.ErrExist) {
+		return &fs.PathError{Op: "mkdir", Path: string(f), Err: err}
+	}
+	if err := durable.SyncDir(above); !errors.Is(err, fs.ErrPermission) { // as in durable.MakeDir
+		return err
+	}
+	return nil
+}
+
+// LeaveNote leaves a small file beside the marks at a URL. Marks lists it too. The mark is as in LockBeside.
+func LeaveNote(ctx context.Context, url, mark, name, text string) error {
+	w, err := awaitMarksLock(ctx, url, mark, Turn{})
 	if err != nil {
 		return err
 	}
@@ -97,11 +139,11 @@ func LeaveNote(ctx context.Context, url, name, text string) error {
 }
 
 // RemoveNotes removes what LeaveNote has left.
-func RemoveNotes(ctx context.Context, url string, turn Turn, names ...string) error {
+func RemoveNotes(ctx context.Context, url, mark string, turn Turn, names ...string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	w, err := awaitMarksLock(ctx, url, turn)
+	w, err := awaitMarksLock(ctx, url, mark, turn)
 	if err != nil {
 		return err
 	}
@@ -113,13 +155,13 @@ func RemoveNotes(ctx context.Context, url string, turn Turn, names ...string) er
 }
 
 // awaitMarksLock locks the folder of the marks. It waits a few seconds for another writer, since none has much to do there.
-func awaitMarksLock(ctx context.Context, url string, turn Turn) (Writer, error) {
+func awaitMarksLock(ctx context.Context, url, mark string, turn Turn) (Writer, error) {
 	folder, err := Open(url, marksFolder)
 	if err != nil {
 		return nil, err
 	}
 	for pause := 50 * time.Millisecond; ; pause *= 2 {
-		if w, err := folder.LockInTurn(ctx, turn); !errors.Is(err, ErrBusy) || pause > 4*time.Second || !pace.Sleep(ctx, pause) {
+		if w, err := LockBeside(ctx, mark, folder, turn); !errors.Is(err, ErrBusy) || pause > 4*time.Second || !pace.Sleep(ctx, pause) {
 			return w, err
 		}
 	}

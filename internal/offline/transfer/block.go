@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"slices"
 
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/segment"
@@ -70,7 +69,7 @@ func (t *transfer) place(ctx context.Context, b model.Block) (o outcome, err err
 	}
 	switch {
 	case o.Resumed:
-	case t.folder.HasOnlyCopy(b) && t.restore(ctx, o.Entry):
+	case t.refill(ctx, b, o.Entry):
 		err = nil
 	case t.folder.HasOnlyCopy(b):
 		if t.Supervisor == nil { // noteFailedCheck has confirmed it
@@ -114,36 +113,6 @@ func (t *transfer) copy(ctx context.Context, b model.Block, source model.Source)
 		return err
 	})
 	return sum, err
-}
-
-// restore writes a freed block's file again from another of the site's destinations, and reports whether one had it intact.
-func (t *transfer) restore(ctx context.Context, e manifest.Entry) bool {
-	if !t.folder.IsSites() {
-		return false
-	}
-	return slices.ContainsFunc(t.Policy.Destinations, func(d model.DestinationStatus) bool {
-		other, err := manifest.RunFolder(d.URL, t.Run)
-		if err != nil || other.URL() == t.folder.URL() {
-			return false
-		} else if size, err := other.Size(ctx, e.File); err != nil || size != e.Bytes {
-			return false
-		}
-		err = t.writer.Put(ctx, e.File, func(file io.Writer) error {
-			hash := sha256.New()
-			err := other.ReadBack(ctx, e.File, io.MultiWriter(hash, file))
-			if err == nil && hex.EncodeToString(hash.Sum(nil)) != e.SHA256 {
-				return errors.New("it is not the file that was freed")
-			}
-			return err
-		})
-		if err == nil {
-			err = t.folder.ReadBack(ctx, e)
-		}
-		if err != nil {
-			t.tell(func() { t.Notice("warning: %s cannot be restored from %s: %v", e.File, other.URL(), err) })
-		}
-		return err == nil
-	})
 }
 
 // verifyAgain checks a file that an earlier transfer may have written. A file that has gone to tape cannot be read. It

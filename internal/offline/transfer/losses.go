@@ -99,10 +99,11 @@ func (t *transfer) watch(ctx context.Context, files int) (ids.Set, error) {
 	if len(gone) == 0 {
 		return nil, err
 	}
-	if gone, err = t.noteLoss(ctx, t.folder.FilesLost(entries, gone)); errors.Is(err, verify.ErrCleared) {
-		return nil, nil
+	gone, unconfirmed := t.noteLoss(ctx, t.folder.FilesLost(entries, gone))
+	if errors.Is(unconfirmed, verify.ErrCleared) {
+		return nil, err
 	}
-	return gone, err
+	return gone, cmp.Or(unconfirmed, err)
 }
 
 // noteLostFolder notes a loss if the run's folder lacks blocks that the movers have copied there. Once a command has

@@ -29,7 +29,8 @@ type Supervisor interface {
 	// call of Lost for that file.
 	Suspect() (resolved func())
 	// Lost is called when a file that had been read back has gone or changed, and before the file is written again.
-	// It returns once the loss would outlive this process, or once the context has ended.
+	// It returns once the loss would outlive this process, or once the context has ended. It does not wait for a loss at
+	// another destination, which a transfer can find when it copies a freed block from there.
 	Lost(context.Context, *verify.LossError)
 	// Troubled is called now and then with an error that keeps some block or release from being copied, or with nil.
 	Troubled(error)

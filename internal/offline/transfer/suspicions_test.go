@@ -98,7 +98,7 @@ func TestAMoverWritesNothingToABareMountPoint(t *testing.T) {
 	c.Supervisor = supervisor{run: r.manifest().Run}
 	r.unmount()
 	_, err := transfer.Run(r.Context(), c)
-	if names, _ := os.ReadDir(r.path("")); !errors.Is(err, destination.ErrStrange) || len(names) > 0 {
+	if names, _ := os.ReadDir(r.to); !errors.Is(err, destination.ErrStrange) || len(names) > 0 {
 		t.Errorf("it ends with %v, and leaves %v", err, names)
 	}
 }

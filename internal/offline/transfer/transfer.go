@@ -152,7 +152,7 @@ func Run(ctx context.Context, c Config) (Result, error) {
 func (t *transfer) copyRun(ctx context.Context) (Result, error) {
 	err := t.checkRequest(ctx)
 	if err == nil {
-		t.writer, err = t.folder.At.LockInTurn(ctx, t.Turn)
+		t.writer, err = t.folder.Lock(ctx)
 	}
 	if err != nil {
 		return Result{}, err

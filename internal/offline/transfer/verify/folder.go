@@ -23,6 +23,9 @@ import (
 // A step is tried this many times, with pauses that double, which takes 15 s in all.
 const attempts, firstPause = 7, 250 * time.Millisecond
 
+// hangPatience is how long a destination may be silent after a look at one of its files has failed. The suspicion then stands.
+const hangPatience = 15 * time.Second
+
 // Config names one run at one destination.
 type Config struct {
 	Reader *archive.Reader
@@ -103,14 +106,14 @@ func (f *Folder) HasOnlyCopy(b model.Block) bool {
 	return b.Freed != nil && !f.Tables && destination.Same(f.URL(), b.Freed.URL)
 }
 
-// inPolicy returns what the site knows of the destination, if it is one of the site's own.
-func (f *Folder) inPolicy() (known model.DestinationStatus, is bool) {
+// inPolicy returns what the site knows of a destination, if it is one of the site's own.
+func (f *Folder) inPolicy(url string) (known model.DestinationStatus, is bool) {
 	if f.Policy == nil {
 		return known, false
 	}
-	at := slices.IndexFunc(f.Policy.Destinations, func(d model.DestinationStatus) bool { return d.URL == f.To })
+	at := slices.IndexFunc(f.Policy.Destinations, func(d model.DestinationStatus) bool { return d.URL == url })
 	if at < 0 {
-		at = slices.IndexFunc(f.Policy.Destinations, func(d model.DestinationStatus) bool { return destination.Same(f.To, d.URL) })
+		at = slices.IndexFunc(f.Policy.Destinations, func(d model.DestinationStatus) bool { return destination.Same(url, d.URL) })
 	}
 	if at < 0 {
 		return known, false
@@ -120,7 +123,7 @@ func (f *Folder) inPolicy() (known model.DestinationStatus, is bool) {
 
 // IsSites reports whether the destination is one of the site's own.
 func (f *Folder) IsSites() bool {
-	_, is := f.inPolicy()
+	_, is := f.inPolicy(f.To)
 	return is
 }
 
@@ -130,13 +133,29 @@ func (f *Folder) CheckMark(ctx context.Context) error {
 }
 
 func (f *Folder) checkMarkOnce(ctx context.Context) error {
-	known, _ := f.inPolicy()
-	if known.Mark == "" {
+	mark := f.markOf(f.To)
+	if mark == "" {
 		return nil
 	}
-	_, err := destination.CheckMark(ctx, f.To, known.Mark)
+	_, err := destination.CheckMark(ctx, f.To, mark)
+	return withAdvice(err)
+}
+
+// Lock makes the caller the folder's only writer. It makes no folder where one of the site's own destinations lacks its mark.
+func (f *Folder) Lock(ctx context.Context) (destination.Writer, error) {
+	w, err := destination.LockBeside(ctx, f.markOf(f.To), f.At, f.Turn)
+	return w, withAdvice(err)
+}
+
+// markOf returns the mark by which the site knows a destination, or "" if it knows none.
+func (f *Folder) markOf(url string) string {
+	known, _ := f.inPolicy(url)
+	return known.Mark
+}
+
+func withAdvice(err error) error {
 	if errors.Is(err, destination.ErrStrange) {
-		return fmt.Errorf("%w; if its mount is missing on this machine, mount it", err)
+		return fmt.Errorf("%w; if its mount is missing on this machine, mount it, and if you have replaced the storage, see `kestrel transfer trust`", err)
 	}
 	return err
 }
@@ -150,7 +169,7 @@ func (e *finalError) Error() string { return e.text }
 
 // Retry repeats a step until it succeeds, unless its error is one that will not pass.
 func Retry(ctx context.Context, step func() error) error {
-	final := []error{destination.ErrCold, destination.ErrBusy, destination.ErrUnfit, destination.ErrStrange, releasestore.ErrLost}
+	final := []error{destination.ErrCold, destination.ErrBusy, destination.ErrUnfit, destination.ErrStrange, destination.ErrHung, releasestore.ErrLost}
 	for attempt := 1; ; attempt++ {
 		err := step()
 		lasting := errors.As(err, new(*finalError)) || errors.As(err, new(*LossError)) ||

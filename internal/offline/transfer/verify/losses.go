@@ -146,9 +146,11 @@ func (f *Folder) Expired(ctx context.Context, e manifest.Entry, failure error) (
 	return f.expires(ctx, filesOf(e)...)
 }
 
-// lookFor returns the entries whose files have gone, and the blocks whose files have another size.
+// lookFor returns the entries whose files have gone, and the blocks whose files have another size. It returns them even if
+// it then fails.
 func (f *Folder) lookFor(ctx context.Context, entries []manifest.Entry) (gone []manifest.Entry, altered ids.Set, err error) {
 	var mu sync.Mutex
+	watchdog, ctx := destination.NewWatchdog(ctx, hangPatience)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(f.Workers)
 	for _, e := range entries {
@@ -156,9 +158,10 @@ func (f *Folder) lookFor(ctx context.Context, entries []manifest.Entry) (gone []
 			defer f.Checked()
 			return Retry(ctx, func() error {
 				err := f.CheckSize(ctx, e.File, e.Bytes)
-				if !Spoiled(err) {
+				if watchdog.Answered(); !Spoiled(err) {
 					return err
 				}
+				watchdog.Start()
 				mu.Lock()
 				defer mu.Unlock()
 				if errors.Is(err, fs.ErrNotExist) {
@@ -170,17 +173,16 @@ func (f *Folder) lookFor(ctx context.Context, entries []manifest.Entry) (gone []
 			})
 		})
 	}
-	err = group.Wait()
+	err = watchdog.Stop(group.Wait())
 	return gone, altered, err
 }
 
-// Missing returns the blocks whose files are not there at their full size, apart from those that have expired.
+// Missing returns the blocks whose files are not there at their full size, apart from those that have expired. It
+// may return some although it fails.
 func (f *Folder) Missing(ctx context.Context, entries []manifest.Entry) (ids.Set, error) {
-	gone, lost, err := f.lookFor(ctx, entries)
-	if err != nil {
-		return nil, err
-	}
-	return f.unexcused(ctx, gone, lost)
+	gone, lost, unfinished := f.lookFor(ctx, entries)
+	lost, err := f.unexcused(ctx, gone, lost)
+	return lost, cmp.Or(unfinished, err)
 }
 
 // unexcused adds to lost the blocks of the files that have gone, and are not known to have expired.

@@ -66,26 +66,32 @@ func LossNotes(ctx context.Context, url string) (notes []LossNote, _ error) {
 // noteKeeper is what a command has done about notes. It is safe for concurrent use.
 type noteKeeper struct {
 	mu sync.Mutex
-	// ofFile and ofOnlyCopy name the command's own notes.
+	// ofFile and ofOnlyCopy name the command's own notes, and elsewhere lists the other destinations at which it has left one.
+	elsewhere          []string
 	ofFile, ofOnlyCopy string
 	spent              []string // notes that have been reported, or whose only copies are back
 	failure            error    // to leave one
 }
 
-// LeaveNote notes a command's first loss, and its first lost only copy.
+// LeaveNote notes a command's first loss and its first lost only copy, and its first loss at each other destination.
 func (f *Folder) LeaveNote(ctx context.Context, loss *LossError) {
 	k := &f.notes
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	name := &k.ofFile
-	if loss.OnlyCopy {
+	switch {
+	case slices.Contains(k.elsewhere, loss.To):
+		return
+	case loss.To != f.To:
+		name, k.elsewhere = new(string), append(k.elsewhere, loss.To)
+	case loss.OnlyCopy:
 		name = &k.ofOnlyCopy
 	}
 	if *name != "" {
 		return
 	}
 	*name = nameOfNote(loss)
-	if err := destination.LeaveNote(ctx, f.To, *name, loss.Error()); err != nil {
+	if err := destination.LeaveNote(ctx, loss.To, f.markOf(loss.To), *name, loss.Error()); err != nil {
 		k.failure = fmt.Errorf("a loss in %s could not be noted there, so nothing keeps others from freeing blocks into it: %w", loss.Folder, err)
 	}
 }
@@ -161,5 +167,5 @@ func (f *Folder) RemoveSpentNotes(ctx context.Context) error {
 	} else if k.ofFile != "" {
 		k.spent = append(k.spent, k.ofFile)
 	}
-	return destination.RemoveNotes(ctx, f.To, f.Turn, k.spent...)
+	return destination.RemoveNotes(ctx, f.To, "", f.Turn, k.spent...)
 }

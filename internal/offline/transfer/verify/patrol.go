@@ -98,19 +98,19 @@ func (r *round) advance(ctx context.Context, f *Folder, batchBytes int64) error 
 // inspectOnlyCopies looks for some only copies, and reads as many of them back as reads and bytes allow.
 func (f *Folder) inspectOnlyCopies(ctx context.Context, freed []manifest.Entry, reads *int, bytes *allowance) error {
 	gone, err := f.missingOnlyCopies(ctx, freed)
-	if err != nil {
-		return err
+	var misread error
+	if err == nil && len(gone) == 0 {
+		gone, misread, err = f.reread(ctx, freed, reads, bytes)
 	}
-	gone, misread, err := f.reread(ctx, freed, gone, reads, bytes)
 	if len(gone) > 0 {
 		return f.OnlyCopyLost(freed, gone).After(misread)
 	}
 	return err
 }
 
-// reread reads as many files back as reads and bytes allow, up to the first that has changed, whose block it adds
-// to gone. misread is that failure. It leaves it to its caller to look for files that are not there.
-func (f *Folder) reread(ctx context.Context, files []manifest.Entry, gone ids.Set, reads *int, bytes *allowance) (_ ids.Set, misread, _ error) {
+// reread reads as many files back as reads and bytes allow, up to the first that has changed, whose block it returns.
+// misread is that failure. It leaves it to its caller to look for files that are not there.
+func (f *Folder) reread(ctx context.Context, files []manifest.Entry, reads *int, bytes *allowance) (gone ids.Set, misread, _ error) {
 	for shuffle(files); len(files) > 0 && *reads > 0 && *bytes > 0; files, *reads = files[1:], *reads-1 {
 		*bytes -= allowance(files[0].Bytes)
 		err := Retry(ctx, func() error {
@@ -122,9 +122,9 @@ func (f *Folder) reread(ctx context.Context, files []manifest.Entry, gone ids.Se
 			}
 			return nil
 		})
-		if f.Checked(); err != nil && len(gone) == 0 {
+		if f.Checked(); err != nil {
 			return nil, nil, fmt.Errorf("an earlier copy cannot be read back: %w", err)
-		} else if err != nil || misread != nil { // the storage may hang next, and the loss must not wait for it
+		} else if misread != nil { // the storage may hang next, and the loss must not wait for it
 			break
 		}
 	}

@@ -95,13 +95,15 @@ func (r *Roll) callNext(ctx context.Context, f *Folder, runs []model.RunInfo) er
 	}
 	folders, err := f.namesIn(ctx, top)
 	var losses []error
+	watchdog, ctx := destination.NewWatchdog(ctx, hangPatience)
 	pages, oldest := 0, time.Now()
 	for _, run := range following(runs, r.called) {
 		_, there := slices.BinarySearch(folders, manifest.FolderName(run.Number))
 		vanished := !there && folders != nil && r.passed[run.Number].digest != digestOfListing(run, nil)
 		if err == nil && (pages < pagesCalled || vanished) {
 			names, found := r.callRun(ctx, f, run)
-			if len(Losses(found)) > 0 {
+			if watchdog.Answered(); len(Losses(found)) > 0 {
+				watchdog.Start()
 				losses = append(losses, found)
 			} else if err = found; err == nil && pages < pagesCalled {
 				r.called = run.Number
@@ -112,7 +114,7 @@ func (r *Roll) callNext(ctx context.Context, f *Folder, runs []model.RunInfo) er
 			oldest = at
 		}
 	}
-	if err = cmp.Or(errors.Join(losses...), err); err == nil && oldest.After(r.FullCheck) {
+	if err = cmp.Or(errors.Join(losses...), watchdog.Stop(err)); err == nil && oldest.After(r.FullCheck) {
 		r.FullCheck = oldest
 	}
 	return err
@@ -149,12 +151,9 @@ func (f *Folder) checkListing(ctx context.Context, run model.RunInfo, names []st
 		return false, err
 	}
 	absent := notAmong(names, entries)
-	gone, altered, err := f.lookFor(ctx, absent) // the manifest is newer than the listing
-	if err != nil {
-		return false, err
-	}
+	gone, altered, unfinished := f.lookFor(ctx, absent) // the manifest is newer than the listing
 	lost, err := f.unexcused(ctx, gone, altered)
-	if len(lost) > 0 {
+	if err = cmp.Or(unfinished, err); len(lost) > 0 {
 		return false, f.FilesLost(absent, lost)
 	}
 	return err == nil && len(gone) == len(absent), err
@@ -203,13 +202,13 @@ func (r *Roll) inspectNext(ctx context.Context, f *Folder, runs []model.RunInfo,
 		r.ahead, files = r.ahead[len(next):], files-len(next)
 		gone, err := folder.Missing(ctx, next)
 		var misread error
-		if err == nil {
-			gone, misread, err = folder.reread(ctx, next, gone, &reads, &r.bytes)
+		if err == nil && len(gone) == 0 {
+			gone, misread, err = folder.reread(ctx, next, &reads, &r.bytes)
 		}
-		if err != nil {
-			return err
-		} else if len(gone) > 0 {
+		if len(gone) > 0 {
 			return folder.FilesLost(next, gone).After(misread)
+		} else if err != nil {
+			return err
 		}
 	}
 	return nil

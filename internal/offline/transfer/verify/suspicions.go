@@ -22,8 +22,8 @@ var ErrCleared = errors.New("a file seemed to be lost, but is not")
 // Confirm looks again at what a check has missed, and returns the loss that is to be recorded. If it returns none, its
 // error says why. A caller that writes to the loss's folder passes its lock.
 //
-// Only evidence clears a suspicion, so one stands if the destination no longer answers. Confirm outlasts a mover's turn,
-// since the successor may not read that file before it frees the next blocks.
+// Only evidence clears a suspicion, so one stands if the destination keeps failing, or hangs. Confirm outlasts a mover's
+// turn, since the successor may not read that file before it frees the next blocks.
 func Confirm(ctx context.Context, suspected *LossError, lock destination.Writer) (*LossError, error) {
 	f := suspected.seenIn
 	if f == nil || suspected.misread && suspected.OnlyCopy { // no look could clear that, and the storage may hang next
@@ -33,17 +33,11 @@ func Confirm(ctx context.Context, suspected *LossError, lock destination.Writer)
 	}
 	var loss *LossError
 	err := Retry(ctx, func() (err error) {
-		var sole bool
-		if sole, err = f.checkPresent(ctx, lock); err != nil {
-			return err
-		}
-		if loss, err = f.lookAgain(ctx, suspected, sole); err != nil {
-			return err
-		}
-		if still, err := f.checkPresent(ctx, lock); err != nil || still == sole {
-			return err
-		}
-		return errors.New("the lock was lost during the look")
+		watchdog, ctx := destination.NewWatchdog(ctx, hangPatience)
+		watchdog.Start()
+		watched := &Folder{Config: f.Config, At: watchdog.Watching(f.At), WrittenSince: f.WrittenSince}
+		loss, err = watched.lookWhilePresent(ctx, suspected, lock)
+		return watchdog.Stop(err)
 	})
 	switch {
 	case ctx.Err() != nil:
@@ -73,6 +67,22 @@ func Confirmed(ctx context.Context, failure error) error {
 		return failure
 	}
 	return errors.Join(outcomes...)
+}
+
+// lookWhilePresent is lookAgain, between two checks that the right storage answers.
+func (f *Folder) lookWhilePresent(ctx context.Context, suspected *LossError, lock destination.Writer) (*LossError, error) {
+	sole, err := f.checkPresent(ctx, lock)
+	if err != nil {
+		return nil, err
+	}
+	loss, err := f.lookAgain(ctx, suspected, sole)
+	if err != nil {
+		return nil, err
+	}
+	if still, err := f.checkPresent(ctx, lock); err != nil || still == sole {
+		return loss, err
+	}
+	return nil, errors.New("the lock was lost during the look")
 }
 
 // checkPresent fails if other storage answers at the folder's URL. It reports whether the caller is still the only writer.
