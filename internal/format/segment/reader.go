@@ -244,3 +244,12 @@ func (r *Reader) Verify() error {
 	}
 	return nil
 }
+
+// Lengths calls fn with the length of the record of each event that is in want. It reads only the index.
+func (r *Reader) Lengths(want ids.Set, fn func(fill ids.Fill, id uint64, length int)) error {
+	places, err := r.places(want)
+	for _, p := range places {
+		fn(p.fill, p.id, p.length)
+	}
+	return err
+}

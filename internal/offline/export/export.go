@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/format/parcel"
 	"valmont.example/kestrel/internal/offline/archive"
@@ -134,7 +136,8 @@ func (e *exporter) exportAll(ctx context.Context) error {
 func newExporter(c Config) *exporter {
 	return &exporter{
 		Config: c, wanted: ids.Of(c.Blocks), result: Result{Failures: Failures{}}, menus: map[string]*indexedMenu{},
-		holdings: holdings{files: map[uint64]*exported{}, revisions: map[uint64]revision{}},
+		largeBlocks: semaphore.NewWeighted(int64(largeBlocksAtOnce())),
+		holdings:    holdings{files: map[uint64]*exported{}, revisions: map[uint64]revision{}},
 	}
 }
 
@@ -178,6 +181,8 @@ type exporter struct {
 	joined       *table
 	whyNarrow    error        // of the last file that was passed over
 	moves        []model.Move // of the run, for a sample of parked events
+
+	largeBlocks *semaphore.Weighted // held while a block is read in portions
 }
 
 func (e *exporter) prepare(ctx context.Context) error {

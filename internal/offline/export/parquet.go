@@ -18,7 +18,7 @@ import (
 
 const (
 	// A row group ends with the piece that brings it to rowGroupRows or rowGroupBytes. That bounds the memory to write and to read it.
-	rowGroupRows, rowGroupBytes = 4096, 128 << 20
+	rowGroupRows, rowGroupBytes = 4096, 32 << 20
 	// coresForRowGroup is how many a row group keeps busy, since a few columns have nearly all of its bytes.
 	coresForRowGroup = 6
 )

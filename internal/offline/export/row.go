@@ -105,6 +105,7 @@ type blockRows struct {
 	archive.Summary
 	menus    []*menu.Menu
 	pieces   []*piece // in ID order
+	waiting  spool    // has them instead, if the block is to be joined into a file
 	events   uint64
 	failures Failures
 }

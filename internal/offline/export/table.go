@@ -65,13 +65,17 @@ func (t *table) add(b *blockRows) error {
 		}
 	}
 	t.failures.add(b.failures)
+	write := func(p *piece) error {
+		t.bytes += p.bytes
+		return t.write(p)
+	}
 	for i, p := range b.pieces {
-		if err := t.write(p); err != nil {
+		if err := write(p); err != nil {
 			return err
 		}
-		t.bytes, b.pieces[i] = t.bytes+p.bytes, nil
+		b.pieces[i] = nil
 	}
-	return nil
+	return b.waiting.drain(write)
 }
 
 // finish gives the file its name, once it is whole and synced.

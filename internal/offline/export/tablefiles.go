@@ -103,15 +103,12 @@ func (e *exporter) hasMenusOf(b model.Block) bool {
 	return !slices.ContainsFunc(b.EveryShare(), func(s model.Share) bool { return e.menus[s.Menu] == nil })
 }
 
-// rowsOf reads a block, and holds all its pieces.
+// rowsOf reads a block, and keeps its pieces until they are joined.
 func (e *exporter) rowsOf(ctx context.Context, b model.Block) (*blockRows, error) {
-	var pieces []*piece
-	read, err := e.streamRows(ctx, b, func(p *piece) error {
-		pieces = append(pieces, p)
-		return nil
-	})
+	var waiting spool
+	read, err := e.streamRows(ctx, b, func(p *piece, large bool) error { return waiting.add(p, large, e.Dir) })
 	if err == nil {
-		read.pieces = pieces
+		read.waiting = waiting
 	}
 	return read, err
 }
@@ -178,7 +175,7 @@ func (e *exporter) writeTable(ctx context.Context, b model.Block, f *File) error
 	if err != nil {
 		return err
 	}
-	rows, err := e.streamRows(ctx, b, t.write)
+	rows, err := e.streamRows(ctx, b, func(p *piece, _ bool) error { return t.write(p) })
 	if err == nil {
 		err = t.add(rows)
 	}
