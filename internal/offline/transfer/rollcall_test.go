@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,9 @@ import (
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/offline/transfer/verify"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/releasestore"
+	"valmont.example/kestrel/internal/releasestore/releasetest"
+	"valmont.example/kestrel/internal/selection/release"
 )
 
 // withCopiedRuns lists further runs up to last, which every destination is said to have, and then two that none has.
@@ -76,6 +80,71 @@ func TestNothingIsFreedOnceASecondDestinationHasLostFilesOfAnotherRun(t *testing
 			err := free(1)
 			if loss, ok := errors.AsType[*verify.LossError](err); !ok || loss.To != "file://"+second.to || loss.Run != 2 || !loss.Blocks.Has(1) || r.Block(1).Freed != nil {
 				t.Errorf("the next batch gives %v", err)
+			}
+		})
+	}
+}
+
+// rewriteManifest changes the manifest in a run's folder, and keeps it sound.
+func (r rig) rewriteManifest(run ids.Run, change func(*manifest.Manifest)) {
+	m := r.manifest()
+	change(&m)
+	text, err := m.Encode()
+	r.must(errors.Join(err, os.WriteFile(r.inRun(run, "manifest.json"), text, 0o600)))
+}
+
+// withFlags says that each run's flags have changed once, and whether the movers have brought that to every destination.
+type withFlags struct {
+	archive.Ledger
+	brought bool
+}
+
+func (l withFlags) Runs(ctx context.Context) ([]model.RunInfo, error) {
+	runs, err := l.Ledger.Runs(ctx)
+	for i := range runs {
+		runs[i].Flags.Changes, runs[i].Transferred = 1, l.brought
+	}
+	return runs, err
+}
+
+func TestAManifestThatHasGoneBackToEarlierFlagsIsALoss(t *testing.T) {
+	r := newRig(t)
+	second, free := r.twoDestinations(2)
+	ledger := r.Reader.Ledger
+	r.Reader.Ledger = withFlags{ledger, false}
+	r.must(free(0))
+	r.Reader.Ledger = withFlags{ledger, true}
+	for _, place := range []rig{r, second} {
+		place.rewriteManifest(2, func(m *manifest.Manifest) { m.Run.Flags.Changes = 1 })
+	}
+	r.must(free(1))
+	r.rewriteManifest(2, func(*manifest.Manifest) {})
+	if losses := verify.Losses(verify.Confirmed(t.Context(), free(2))); len(losses) != 1 || losses[0].Run != 2 || losses[0].File != "manifest.json" {
+		t.Errorf("the losses are %v", losses)
+	}
+}
+
+func TestTheChecksOfEarlierRunsFindALostReleaseOrManifest(t *testing.T) {
+	local := releasetest.Seal(t, t.TempDir(), map[string][]byte{"program": make([]byte, 2000)})
+	name, cut := releasestore.TarName(local.Hash()), func(path string) error { return os.Truncate(path, 700) }
+	for what, c := range map[string]struct {
+		file   string
+		damage func(path string) error
+	}{"a release has gone": {name, os.Remove}, "a release is cut short": {name, cut}, "the manifest is cut short": {"manifest.json", cut}} {
+		t.Run(what, func(t *testing.T) {
+			r := newRig(t)
+			_, free := r.twoDestinations(2)
+			cache := releasestore.NewCache(releasestore.CacheConfig{Folder: t.TempDir(), Origin: func(ctx context.Context, _ release.Hash, into *releasestore.Draft) error {
+				return local.CopyTo(ctx, into)
+			}})
+			var tar bytes.Buffer
+			r.must(cache.WriteTar(t.Context(), local.Hash(), &tar))
+			r.must(os.WriteFile(r.inRun(2, name), tar.Bytes(), 0o600))
+			r.rewriteManifest(2, func(m *manifest.Manifest) { m.Releases = map[release.Hash]string{local.Hash(): name} })
+			r.must(free(0))
+			r.must(c.damage(r.inRun(2, c.file)))
+			if losses := verify.Losses(verify.Confirmed(t.Context(), free(1))); len(losses) != 1 || losses[0].Run != 2 || losses[0].File != c.file {
+				t.Errorf("the losses are %v", losses)
 			}
 		})
 	}

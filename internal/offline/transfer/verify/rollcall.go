@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"valmont.example/kestrel/internal/offline/destination"
 	"valmont.example/kestrel/internal/offline/transfer/manifest"
 	"valmont.example/kestrel/internal/proto/model"
+	"valmont.example/kestrel/internal/selection/release"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 	namesPerPage = 1000
 	// pagesCalled is how many pages a batch lists at one destination before it begins on no further folder.
 	pagesCalled = 64
+	// usualEntryBytes is about what a block takes up in a finished run's manifest.
+	usualEntryBytes = 1 << 10
 )
 
 // Roll remembers how far the checks of one destination's runs have come. It belongs to one goroutine at a time. The zero
@@ -40,6 +44,10 @@ type Roll struct {
 	inspected model.RunInfo
 	ahead     []manifest.Entry // what is left of that run
 	bytes     allowance
+
+	// So are the files that belong to no block.
+	reread              ids.Run // the run whose manifest was read last
+	manifests, releases allowance
 }
 
 // listing is the last listing of a folder that had lost nothing.
@@ -53,7 +61,7 @@ func digestOfListing(run model.RunInfo, names []string) [sha256.Size]byte {
 }
 
 // Call checks the next of the other runs that the policy has copied to a destination, before a batch of the folder's own
-// files is freed. With inspect, it also reads some of their files back.
+// files is freed. With inspect, it also reads some of their blocks' files back.
 //
 // A bucket that is set to delete every file of the batch is not expected to keep the other runs. Asking that of each of
 // their files would cost a request for every file that it has ever had.
@@ -71,7 +79,10 @@ func (r *Roll) Call(ctx context.Context, f *Folder, batch []manifest.Entry, insp
 		return err
 	}
 	runs = slices.DeleteFunc(runs, func(run model.RunInfo) bool { return run.CopiedBlocks == nil || *run.CopiedBlocks == 0 })
-	if err := r.callNext(ctx, f, runs); err != nil || !inspect {
+	if err := r.callNext(ctx, f, runs); err != nil {
+		return err
+	}
+	if err := r.rereadNext(ctx, f, runs, manifest.BytesOf(batch)); err != nil || !inspect {
 		return err
 	}
 	return r.inspectNext(ctx, f, runs, manifest.BytesOf(batch))
@@ -146,40 +157,87 @@ func (r *Roll) callRun(ctx context.Context, f *Folder, run model.RunInfo) (int, 
 // checkListing fails if the folder has lost a file. It reports whether the same listing would always pass, which it would
 // not if it lacks files that are there.
 func (f *Folder) checkListing(ctx context.Context, run model.RunInfo, names []string) (conclusive bool, _ error) {
-	entries, err := f.settledFiles(ctx, run)
+	m, err := f.keptManifest(ctx, run)
 	if err != nil {
 		return false, err
 	}
-	absent := notAmong(names, entries)
+	absent := notAmong(names, m.SettledFiles())
 	gone, altered, unfinished := f.lookFor(ctx, absent) // the manifest is newer than the listing
 	lost, err := f.unexcused(ctx, gone, altered)
 	if err = cmp.Or(unfinished, err); len(lost) > 0 {
 		return false, f.FilesLost(absent, lost)
 	}
-	return err == nil && len(gone) == len(absent), err
+	conclusive = len(gone) == len(absent)
+	for _, hash := range slices.Sorted(maps.Keys(m.Releases)) {
+		if _, there := slices.BinarySearch(names, m.Releases[hash]); !there && err == nil {
+			var bytes int64
+			bytes, err = f.checkRelease(ctx, hash)
+			conclusive = conclusive && bytes == 0
+		}
+	}
+	return conclusive && err == nil, err
 }
 
-// settledFiles returns what the manifest lists for complete blocks. It returns none if the manifest is on tape, or has expired.
-func (f *Folder) settledFiles(ctx context.Context, run model.RunInfo) ([]manifest.Entry, error) {
+// checkRelease fails if a release that the manifest lists has been lost. It returns the file's size, or 0 if the file has
+// expired or may not be read.
+func (f *Folder) checkRelease(ctx context.Context, hash release.Hash) (bytes int64, _ error) {
+	defer f.Checked()
+	var r Releases
+	if err := r.ReadBack(ctx, f, hash, true); err != nil && !errors.Is(err, ErrExpired) && !outOfBounds(err) {
+		return 0, err
+	}
+	bytes, _ = r.Verified(hash)
+	return bytes, nil
+}
+
+// rereadNext reads the next run's manifest and one of its releases, as often as their sizes allow.
+func (r *Roll) rereadNext(ctx context.Context, f *Folder, runs []model.RunInfo, batchBytes int64) error {
+	r.manifests.earn(batchBytes)
+	if r.releases.earn(batchBytes); len(runs) == 0 || r.manifests <= 0 {
+		return nil
+	}
+	run := following(runs, r.reread)[0]
+	r.reread, r.manifests = run.Number, r.manifests-allowance(run.Blocks*usualEntryBytes)
+	folder, err := f.beside(run.Number)
+	if err != nil {
+		return err
+	}
+	m, err := folder.keptManifest(ctx, run)
+	if err != nil || len(m.Releases) == 0 || r.releases <= 0 {
+		return err
+	}
+	bytes, err := folder.checkRelease(ctx, slices.Collect(maps.Keys(m.Releases))[rand.IntN(len(m.Releases))])
+	r.releases -= allowance(bytes)
+	return err
+}
+
+var errOldFlags = errors.New("the manifest has gone back to earlier flags")
+
+// keptManifest reads the manifest, and fails if that has less than the movers had written before the run was described.
+// The manifest is empty if it is on tape, or has expired.
+func (f *Folder) keptManifest(ctx context.Context, run model.RunInfo) (none manifest.Manifest, _ error) {
 	defer f.Checked()
 	m, err := manifest.Read(ctx, f.At)
 	switch all := ids.Of(ids.Range{End: run.Blocks}); {
 	case errors.Is(err, fs.ErrNotExist):
 		if expired, err := f.ExpiredWithManifest(ctx, all); expired || err != nil {
-			return nil, err
+			return none, err
 		}
-		return nil, f.ManifestLost(all)
+		return none, f.ManifestLost(all)
 	case manifest.Damaged(err):
-		return nil, f.ManifestLost(nil).After(err)
+		return none, f.ManifestLost(nil).After(err)
 	case err != nil && !outOfBounds(err):
-		return nil, fmt.Errorf("checking that the destination has kept run %d: %w", run.Number, err)
+		return none, fmt.Errorf("checking that the destination has kept run %d: %w", run.Number, err)
 	}
 	if blocks := Forgotten(m, run); err == nil && len(blocks) > 0 {
 		if expired, err := f.ExpiredWithManifest(ctx, blocks); !expired { // a command may be copying an expired run again
-			return nil, cmp.Or[error](err, f.EntriesLost(blocks))
+			return none, cmp.Or[error](err, f.EntriesLost(blocks))
 		}
 	}
-	return m.SettledFiles(), nil
+	if err == nil && run.Transferred && m.Run.Flags.Changes < run.Flags.Changes {
+		return none, f.ManifestLost(nil).After(errOldFlags)
+	}
+	return m, nil
 }
 
 // inspectNext is the patrol of a destination into which no block is freed, so that the ledger does not know its files.
@@ -193,7 +251,9 @@ func (r *Roll) inspectNext(ctx context.Context, f *Folder, runs []model.RunInfo,
 		}
 		folder, err := f.beside(r.inspected.Number)
 		if err == nil && fresh {
-			r.ahead, err = folder.settledFiles(ctx, r.inspected)
+			var m manifest.Manifest
+			m, err = folder.keptManifest(ctx, r.inspected)
+			r.ahead = m.SettledFiles()
 		}
 		if err != nil {
 			return err
