@@ -20,4 +20,4 @@
 
 The fix had a regression. If the mount went away just after wrong bytes had been read from an only copy, the suspicion was dropped, and up to 273 more blocks were freed there once it was back. A bare mount point explains only a missing file, so a misreading now stands. `TestWrongBytesAreNotForgottenWhenTheMountGoesAway` shows it. A file that is truly missing while the mount is away too is found by the next pass.
 
-A mount that hung after the wrong bytes kept the loss from being reported at all, and a successor freed 655 blocks. That bug was old. Wrong bytes in an only copy now count at once, with no second look (`TestWrongBytesInAnOnlyCopyNeedNoSecondLook`). That was not enough, since the check went on to read its other files. It now stops at the first misreading, which only the tester's script shows. A second look at any other file can still hang with its mount. The successor then finds that file only by its own checks.
+A mount that hung after the wrong bytes kept the loss from being reported at all, and a successor freed 655 blocks. That bug was old. Wrong bytes in an only copy now count at once, with no second look (`TestWrongBytesInAnOnlyCopyNeedNoSecondLook`). That was not enough, since the check went on to read its other files. It now stops at the first misreading, which only the tester's script shows. A second look at any other file could still hang with its mount, until [a later fix](a-hung-mount-held-up-a-loss.md).
