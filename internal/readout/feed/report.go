@@ -77,7 +77,10 @@ func (f *session) news() (out []byte, err error) {
 		}
 		return now.Ended == board.Over
 	})
-	fills, err = f.protocol.offer(slices.DeleteFunc(slices.Clone(fills), func(r *merge.Fill) bool { return r.Order.External == (f.hello.Flags&board.Synthetic != 0) }))
+	// A fill is over a moment before it leaves the list. To join it again would make the feeder replace itself.
+	fills, err = f.protocol.offer(slices.DeleteFunc(slices.Clone(fills), func(r *merge.Fill) bool {
+		return r.Order.External == (f.hello.Flags&board.Synthetic != 0) || r.Status().Ended == board.Over
+	}))
 	for _, r := range fills {
 		if f.ctx.Err() != nil || slices.ContainsFunc(f.streams, func(st *stream) bool { return st.Fill == r }) {
 			continue

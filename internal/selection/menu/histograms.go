@@ -24,6 +24,9 @@ import (
 
 const histogramsKey = "histograms"
 
+// watchKeys are the parts of a menu's text that a [Watch] has.
+var watchKeys = []string{releaseKeys[0], releaseKeys[1], descriptionsKey, "algorithms", "calibration", "stage2_calibration", histogramsKey}
+
 // Watch is a menu's histograms, with all that is needed to compute their tables and nothing that decides an event.
 type Watch struct {
 	// Menu has no lines. Its algorithms are those of the histograms, and its version names only this watch.
@@ -43,7 +46,7 @@ func (m *Menu) WatchText() ([]byte, error) {
 		return nil, err
 	}
 	root := &yaml.Node{Kind: yaml.MappingNode}
-	for _, key := range []string{releaseKeys[0], releaseKeys[1], descriptionsKey, "algorithms", "calibration", "stage2_calibration", histogramsKey} {
+	for _, key := range watchKeys {
 		if value := resolve(valueOf(document.Content[0], key)); value != nil && (value.Kind == yaml.ScalarNode || len(value.Content) > 0) {
 			root.Content = append(root.Content, scalar(key), value)
 		}
@@ -107,22 +110,46 @@ func TextWithHistograms(text, watchText []byte) ([]byte, error) {
 	if err != nil || slices.Equal(own, watchText) {
 		return text, err
 	}
-	root := document.Content[0]
-	section := valueOf(root, histogramsKey)
-	remove(root, histogramsKey)
+	watch := &yaml.Node{}
 	if watchText != nil {
-		watch, err := loadDocument(watchText, true)
+		declared, err := loadDocument(watchText, true)
 		if err != nil {
 			return nil, err
 		}
-		*addSection(root, histogramsKey) = *standingAlone(valueOf(watch.Content[0], histogramsKey))
+		watch = declared.Content[0]
 	}
-	if section != nil { // which may have had anchors
-		root = standingAlone(root)
+	root := document.Content[0]
+	shown := withSections(root, watch, histogramsKey)
+	// The constants and versions that only histograms use are edited with them. Those of another menu's watch would change decisions.
+	if whole := withSections(root, watch, watchKeys...); valueOf(shown, histogramsKey) != nil && decideAlike(root, whole) {
+		shown = whole
 	}
-	changed, err := dump(root)
+	changed, err := dump(shown)
 	heading, _ := conditions.SplitHeading(text)
 	return slices.Concat(heading, changed), err
+}
+
+// withSections returns a copy of a menu's root in which some keys have a watch's values, or are left out if it has none.
+func withSections(root, watch *yaml.Node, keys ...string) *yaml.Node {
+	changed := *root
+	changed.Content = slices.Clone(root.Content)
+	for _, key := range keys {
+		value := resolve(valueOf(watch, key))
+		if at := slices.Index(changed.Content, valueOf(&changed, key)); value == nil {
+			remove(&changed, key)
+		} else if at > 0 {
+			changed.Content[at] = value
+		} else {
+			*addSection(&changed, key) = *value
+		}
+	}
+	return standingAlone(&changed) // a section that has gone may have had anchors
+}
+
+func decideAlike(a, b *yaml.Node) bool {
+	first, firstErr := (&parser{stored: true}).reparse(a)
+	second, secondErr := (&parser{stored: true}).reparse(b)
+	return firstErr == nil && secondErr == nil && first.Version == second.Version
 }
 
 // Family is the version that the menu would have with all its lines on. The menus of a family share their histograms.

@@ -57,6 +57,42 @@ func TestHistogramsAreNoPartOfAMenusVersion(t *testing.T) {
 	}
 }
 
+func TestAShownMenuHasTheConstantsOfItsPresentHistograms(t *testing.T) {
+	const (
+		lines      = "name: m\nstreams: {s: {priority: protected}}\nlines: [{name: all, stream: s, sample: 1}]\n"
+		histograms = "histograms: {pt: {of: toy_particles, x: pt, bins: [2, 0, 1]}}\n"
+		doubled    = histograms + "calibration: {toy_gain: 2}\n"
+	)
+	for name, c := range map[string]struct {
+		stored, edited string
+		gain           float64
+	}{
+		"a new constant":      {lines, lines + doubled, 2},
+		"an edited one":       {lines + doubled, lines + histograms + "calibration: {toy_gain: 3}\n", 3},
+		"one that is dropped": {lines + doubled, lines + histograms, 1},
+		// A script can give a menu the histograms of another, but the copy must decide as the stored menu does.
+		"one that a line uses": {menutest.Text, lines + doubled, 1},
+	} {
+		stored := menutest.Parse(t, c.stored)
+		watchText, _ := menutest.Parse(t, c.edited).WatchText()
+		text, err := menu.TextWithHistograms(stored.Text, watchText)
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		shown := menutest.Parse(t, string(text))
+		if gain := watchOf(t, shown).Menu.Calibration["toy_gain"].Value; gain != c.gain || shown.Version != stored.Version {
+			t.Errorf("%s: the gain is %v in version %s of %s:\n%s", name, gain, shown.Version, stored.Version, text)
+		}
+	}
+}
+
+func TestAWatchWithNoHistogramsIsShownAsNone(t *testing.T) {
+	m := menutest.Parse(t, menutest.Text+"histograms: {pt: {of: toy_particles, x: pt, bins: [2, 0, 1]}}")
+	if text, err := menu.TextWithHistograms(m.Text, []byte("{}")); err != nil || menutest.Parse(t, string(text)).HasHistograms {
+		t.Errorf("the text is %s: %v", text, err)
+	}
+}
+
 func TestAFaultyHistogramIsRefused(t *testing.T) {
 	const good = "of: toy_sum, x: sum, bins: [2, 0, 1]"
 	for keys, want := range map[string]string{
