@@ -57,10 +57,10 @@ func (d *Dispatcher) Assign(now time.Duration, orders []Order) []Order {
 // That does no harm where all share the same processors.
 func (d *Dispatcher) needsTheQuickest(now time.Duration, from queue, r ids.Range) bool {
 	if from != fromFresh || r.Empty() {
-		return from == fromAgain && (x("r") || !d.planner.Short() || d.planner.SharesBusyProcessors())
+		return from == fromAgain && (!d.planner.Short() || d.planner.SharesBusyProcessors())
 	}
 	age := now - d.beam.timeOf(r.First)
-	return !x("q") && age > d.timing.Park/2 && age < d.timing.Live && !d.planner.Short() && !d.planner.Queueing()
+	return age > d.timing.Park/2 && age < d.timing.Live && !d.planner.Short() && !d.planner.Queueing()
 }
 
 // next chooses the IDs to give out. Dead time and retries come first, then the live beam by its deadlines, then

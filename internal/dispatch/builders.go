@@ -54,8 +54,7 @@ type Builder struct {
 	refused    []string // the menus that it cannot run
 	behindBeam bool     // the live beam has one of them
 
-	hearsay float64
-	pace    float64 // what its recent attempts took, in usual ones; 0 while it has to prove itself
+	pace float64 // what its recent attempts took, in usual ones; 0 while it has to prove itself
 	// weight is its pace, rounded and at least 1. So builders of about the same
 	// speed take turns, which matters because a machine that is never idle slows down.
 	weight  int
@@ -180,8 +179,8 @@ func (d *Dispatcher) weigh(now time.Duration, a *attempt, own, usual time.Durati
 	if a.silenced || !finished && (!a.takenBack || pace <= max(b.pace, 1.5)) {
 		return
 	}
-	if b.pace = (cmp.Or(b.pace, pace) + pace) / 2; a.from == fromTrial || x("a") && b.hearsay > 0 {
-		b.pace, b.hearsay = pace, 0
+	if b.pace = (cmp.Or(b.pace, pace) + pace) / 2; a.from == fromTrial {
+		b.pace = pace
 	}
 	rest := min(time.Duration(restPerExcess*(b.pace-1)*float64(usual)), d.longestRest(now, b, b.slow != counted))
 	d.builders.setWeight(b, max(1, int(b.pace+0.5)), now+rest)

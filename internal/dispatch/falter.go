@@ -87,7 +87,7 @@ func (d *Dispatcher) forecast(now time.Duration, a *attempt, toFetch float64) ti
 // endsTooLate reports whether an attempt is forecast to leave its events no margin within half of the readouts' memory, and a
 // hedge would end sooner. So the older the events are, the less slowness it takes.
 func (d *Dispatcher) endsTooLate(now time.Duration, a *attempt) bool {
-	return !x("f") && !a.plan.Spilled && a.forecast > max(a.collided+d.timing.Buffer*3/8, now+d.usual(a)*4/5)
+	return !a.plan.Spilled && a.forecast > max(a.collided+d.timing.Buffer*3/8, now+d.usual(a)*4/5)
 }
 
 // measureSpeed takes the bytes that an attempt has fetched. Its builder crawls if it has under half of the usual speed, and a
@@ -112,9 +112,6 @@ func (d *Dispatcher) falters(now time.Duration, a *attempt) bool {
 	}
 	// A long stage one may be the events' doing or the builder's. If it is the events', the hedge parks them sooner.
 	limps := b.crawls && a.seen.Stage == wire.Fetching || a.seen.Stage == wire.Judging && a.from == fromFresh && now-a.given > 5*d.usual(a)/2
-	if x("h") && d.planner.FarmBusy() > 0.8 {
-		return false
-	}
 	// On a site that is short, one builder may be slow because others have taken its share.
 	return (limps || d.endsTooLate(now, a)) && !d.planner.Short() && d.planner.SharedBusy() < 1
 }

@@ -89,19 +89,10 @@ func (d *Dispatcher) hedge(now time.Duration, a *attempt) {
 // usual is how long an attempt can be expected to take.
 func (d *Dispatcher) usual(a *attempt) time.Duration {
 	usual := max(leastLate/2, d.planner.Typical(), d.planner.Inherited())
-	if f := &d.builders; x("u") && f.events > 0 {
-		usual = max(usual, time.Duration(float64(f.took)*float64(a.slice.Len())/f.events/1.5))
-	}
-	if x("U") {
-		usual = max(usual, d.planner.Expected(&a.plan))
-	}
 	switch {
 	case a.seen.Stage == wire.Writing: // the builder moves a slow write to other stores by itself, which fetches nothing again
 		return max(usual, d.timing.Park/2)
 	case a.plan.Halved: // it is with the quickest builder, and late already
-		if x("V") {
-			return max(usual/2, d.planner.Expected(&a.plan))
-		}
 		return usual / 2
 	}
 	return usual
@@ -132,7 +123,7 @@ func (d *Dispatcher) late(now time.Duration, a *attempt) bool {
 // due reports whether a slice's events would miss their deadline if a hedge waited any longer. On a site that is short, all
 // slices are old and slow, so a new attempt must also be likely to be much quicker, unless it is the last resort of the top level.
 func (d *Dispatcher) due(now time.Duration, a *attempt) bool {
-	if !x("d") && d.planner.Short() && !d.planner.AfreshAtTheTop() && now-a.given-a.excused <= 2*d.copies.afresh(a) {
+	if d.planner.Short() && !d.planner.AfreshAtTheTop() && now-a.given-a.excused <= 2*d.copies.afresh(a) {
 		return false
 	}
 	return !a.plan.Spilled && !d.planner.Losing(now) && now-a.collided+2*d.planner.Typical() > d.timing.Buffer*3/4

@@ -42,22 +42,10 @@ func (d *Dispatcher) AdoptDurable(now time.Duration, b *Builder, k wire.Kept) {
 	d.copies.newest = max(d.copies.newest, now-k.Age)
 	d.planner.Inherit(now, k, true)
 	d.Release(now, ids.Set{k.Range})
-	if usual := d.planner.Inherited(); usual > 0 && d.planner.Typical() == 0 && !x("p") {
+	if usual := d.planner.Inherited(); usual > 0 && d.planner.Typical() == 0 {
 		pace := float64(k.Took) / float64(max(usual, d.timing.Patience/4))
-		if x("c") {
-			pace = pace * d.planner.InheritedEvents() / float64(max(k.Range.Len(), 1))
-		}
-		b.hearsay = (cmp.Or(b.hearsay, pace) + pace) / 2
-		w := max(1, int(b.hearsay+0.5))
-		if b.pace = b.hearsay; x("b") && w == 1 || x("z") {
-			b.pace = 0
-		}
-		if !x("w") {
-			d.builders.setWeight(b, w, now+unsureRest)
-		}
-		if x("v") {
-			println("inherit", now.String(), b.Name, k.Range.Len(), k.Took.String(), usual.String(), b.weight)
-		}
+		b.pace = (cmp.Or(b.pace, pace) + pace) / 2
+		d.builders.setWeight(b, max(1, int(b.pace+0.5)), now+unsureRest)
 	}
 }
 

@@ -41,10 +41,6 @@ func Kept(events uint64) Slice { return Slice{Events: events, each: wholeEvent} 
 // Inherited is how long a slice took before the handover, or 0 once the dispatcher has caught up.
 func (pl *Planner) Inherited() time.Duration { return pl.catchUp.usual() }
 
-func (pl *Planner) InheritedEvents() float64 {
-	return float64(pl.catchUp.events) / float64(pl.catchUp.results)
-}
-
 // mark says that the events from nextID on came no earlier than at.
 type mark struct {
 	nextID uint64
@@ -92,16 +88,7 @@ func (pl *Planner) catchUpRate() float64 {
 }
 
 // sliceEvents is the size of the predecessor's slices.
-func (c *catchUp) sliceEvents() float64 {
-	least := float64(leastInherited)
-	if x("s") {
-		least = min(least, ratio(float64(c.events)*0.1, c.took.Seconds()))
-	}
-	if x("t") {
-		least = min(least, ratio(float64(c.events)*0.166, c.took.Seconds()))
-	}
-	return max(float64(c.events/c.results), least)
-}
+func (c *catchUp) sliceEvents() float64 { return max(float64(c.events/c.results), leastInherited) }
 
 // isSliver reports whether a slice is only what was left beside a kept one. Its time says nothing of the builders' pace, and
 // a first result counts for much.
@@ -126,6 +113,6 @@ func (pl *Planner) catchUpWaits(now time.Duration) bool {
 func (pl *Planner) followCatchUp(now time.Duration, b backlog) {
 	if c := &pl.catchUp; c.begun && !c.over {
 		caughtUp := pl.flow.typical > 0 && b.queued <= 2*c.sliceEvents() && b.unfinished <= apart*pl.usualInFlight()+2*c.sliceEvents()
-		c.over = caughtUp || pl.ladder.overloaded || now-c.began > pl.timing.Buffer && (!x("k") || pl.ladder.short)
+		c.over = caughtUp || pl.ladder.overloaded || now-c.began > pl.timing.Buffer
 	}
 }

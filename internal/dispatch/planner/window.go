@@ -139,14 +139,5 @@ func (pl *Planner) Queueing() bool {
 	return pl.capacity.pressed() || pl.capacity.machines.onLinks() || 2*pl.flow.waited > pl.flow.typical && pl.trend.eventsPerS() < pl.rate/apart
 }
 
-func (pl *Planner) FarmBusy() float64 { return pl.capacity.farmBusy() }
-
-func (pl *Planner) Expected(s *Slice) time.Duration {
-	if c := &pl.catchUp; x("I") && c.on() && pl.flow.pace == 0 {
-		return time.Duration(float64(c.took) * float64(s.Events) / float64(max(c.events, 1)))
-	}
-	return time.Duration(pl.flow.pace * pl.capacity.prices.farm(s.each.times(float64(s.Events))))
-}
-
 // SharedBusy is how busy the resources are that every attempt needs, whichever builder has it.
 func (pl *Planner) SharedBusy() float64 { return pl.sharedBusy }
