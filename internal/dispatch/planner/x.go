@@ -1,0 +1,10 @@
+package planner
+
+import (
+	"os"
+	"strings"
+)
+
+var switches = os.Getenv("X")
+
+func x(s string) bool { return strings.Contains(switches, s) }
