@@ -67,9 +67,6 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 		judgingNs = min(judgingNs, cpu)
 	}
 	events := float64(SliceEvents(bytes, s.eventBytes, judgingNs*prices.judging.of(each.judged, each.examined)))
-	if x("n") && pl.capacity.measured && pl.ladder.short && pl.config.Readouts <= 80 {
-		events = min(events, max(pl.rate*pl.timing.Park.Seconds()/4/pl.capacity.builders*1, pl.rate*pl.timing.Gather.Seconds(), 1))
-	}
 	atWorst := each
 	if prices.lastShare == 0 { // the algorithms may ask for the slow readouts' boards in every event
 		atWorst.last = 0
@@ -95,48 +92,8 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 		inTime := float64(pl.timing.SliceTime()) / (easy * max(prices.farm(each), 1))
 		grown = min(inTime, within(pl.timing.Park, pl.flow.pace), eventsIn(pl.config.Readouts*timing.MessageBytes))
 	}
-	least := modest / 4
-	if x("l") {
-		least = min(least, eventsIn(pl.config.Readouts*32<<10))
-	}
-	if x("L") {
-		least = min(least, eventsIn(pl.config.Readouts*64<<10))
-	}
-	if l := pl.capacity.limitOf(theFarm); l != nil && (x("o") || x("O")) {
-		t := pl.timing.Park / 2
-		if x("O") {
-			t /= 2
-		}
-		modest = max(min(modest, t.Seconds()/(pl.capacity.seconds(*l, each)*pl.capacity.builders)), least)
-	}
-	if c := &pl.capacity; (x("A") || x("B")) && c.measured && pl.ladder.short {
-		t := pl.timing.Park / 2
-		if x("B") {
-			t /= 2
-		}
-		modest = max(min(modest, t.Seconds()/(c.time(each)*c.builders)), least)
-		if x("G") {
-			grown = 0
-		}
-	}
-	if c := &pl.capacity; (x("C") || x("D")) && c.measured && pl.ladder.short {
-		t := pl.timing.Park / 2
-		if x("D") {
-			t /= 2
-		}
-		modest = max(min(modest, t.Seconds()*pl.rate/c.builders), least)
-		if x("G") {
-			grown = 0
-		}
-	}
-	if x("j") && pl.ladder.short {
-		modest = max(min(modest, within(pl.timing.Park/4, pl.flow.pace)), least)
-	}
-	if x("g") {
-		grown = min(grown, max(modest, within(pl.timing.Park/2, pl.flow.pace)))
-	}
-	if pl.sharedBusy < 1 || x("m") && !pl.capacity.machines.all[pl.capacity.machines.slowest].queues() && pl.config.Readouts <= 8 { // otherwise smaller slices would cost the bottleneck more messages
-		modest = max(min(modest, within(pl.timing.Park/2, pl.flow.pace)), least)
+	if pl.sharedBusy < 1 { // otherwise smaller slices would cost the bottleneck more messages
+		modest = max(min(modest, within(pl.timing.Park/2, pl.flow.pace)), modest/4)
 	}
 	return uint64(max(min(events, max(modest, grown, shared)), 1))
 }

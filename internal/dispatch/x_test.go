@@ -1,8 +1,0 @@
-package dispatch
-
-import (
-	"fmt"
-	"testing"
-)
-
-func TestX(t *testing.T) { fmt.Println(lostToNarrowPorts(narrowFarmPorts)) }
