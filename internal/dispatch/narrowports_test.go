@@ -37,10 +37,10 @@ func TestNarrowPortsAtTheStoresCauseNoDeadTime(t *testing.T) {
 	}
 }
 
-// Slices that are hedged or taken back for no gain only add to the ports' queues.
-func TestNarrowFarmPortsCostLittleBeam(t *testing.T) {
+// Slices that are large, or are hedged or taken back for no gain, only add to the ports' queues.
+func TestNarrowFarmPortsCauseNoDeadTime(t *testing.T) {
 	t.Parallel()
-	if lost := lostToNarrowPorts(narrowFarmPorts); lost > 10 {
+	if lost := lostToNarrowPorts(narrowFarmPorts); lost > 0 {
 		t.Errorf("%.1f s of 720 were lost", lost)
 	}
 }

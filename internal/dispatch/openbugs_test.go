@@ -19,10 +19,6 @@ func TestOpenBugAStarvedReadoutOfALargeSiteCausesDeadTimeAtFirst(t *testing.T) {
 	openbug.Expect(t, lost, "a starved readout of a large site loses beam that a prescale level would have carried")
 }
 
-func TestOpenBugFarmPortsThatNarrowCauseDeadTime(t *testing.T) {
-	openbug.Expect(t, lostToNarrowPorts(narrowFarmPorts) > 0, "farm ports that suddenly narrow lose beam that a prescale level would have carried")
-}
-
 // Each outage takes two thirds of the spill. Prescales would empty it in between, but its events wait for stage two.
 func TestOpenBugAnOutageThatTakesMuchOfTheSpillBringsPrescales(t *testing.T) {
 	r := afterOutage(15, 1.1)

@@ -6,6 +6,8 @@ package planner
 
 import (
 	"cmp"
+	"math"
+	"slices"
 	"time"
 
 	"valmont.example/kestrel/internal/proto/model"
@@ -18,6 +20,9 @@ const paceRecovery, paceLearning = 10 * time.Second, time.Second
 
 // leastInherited is the events that a slice may always have after a takeover, so that a backlog moves even with no beam.
 const leastInherited = 64
+
+// leastMessageBytes is what each readout sends for a slice at least, if a shortage makes slices smaller.
+const leastMessageBytes = 64 << 10
 
 // sharedSlices is how many slices a site on one machine gets through in Timing.Park at least. With so few, all the events
 // between two marks still fit in one.
@@ -79,6 +84,7 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 	if l := &pl.ladder; !pl.capacity.measured && (l.inherited.Early || !l.last.Empty()) { // the last dispatcher knew of a limit, and this one does not yet
 		events = min(events, max(max(pl.run.Rate(pl.ticked, pl.timing.Park), pl.catchUpRate())*max(pl.timing.Park/leastInFlight, pl.timing.Gather).Seconds(), leastInherited))
 	}
+	events = min(events, pl.mostWhileShort(each))
 	if pl.catchUp.on() {
 		return uint64(max(min(events, max(pl.catchUp.sliceEvents(), shared)), 1))
 	}
@@ -96,6 +102,23 @@ func (pl *Planner) sliceEvents(sliceBytes int, each work) uint64 {
 		modest = max(min(modest, within(pl.timing.Park/2, pl.flow.pace)), modest/4)
 	}
 	return uint64(max(min(events, max(modest, grown, shared)), 1))
+}
+
+// mostWhileShort bounds a slice if a small site's farm is short, so that its queue is cut into slices that end soon. Each is one
+// builder's part of what the site carries in a quarter of Timing.Park. There is no bound if anything else is short, since
+// more slices would cost it more messages (journal/bugs/narrow-farm-ports-got-large-slices.md).
+func (pl *Planner) mostWhileShort(each work) float64 {
+	c := &pl.capacity
+	// Narrow ports at the farm look like a wait for some readout, so a readout's limit counts only on its own evidence.
+	elsewhere := func(l limit) bool {
+		m := &c.machines.all[l.machine]
+		return l.resource == theStores || l.kind == model.ReadoutResource && (c.machines.singledOut(l.machine) || m.queues() || m.heldUp)
+	}
+	if !pl.ladder.short || !c.measured || pl.sizer.sliceBytes > timing.ModestSliceBytes || pl.SharesBusyProcessors() || slices.ContainsFunc(c.limits, elsewhere) {
+		return math.Inf(1)
+	}
+	least := float64(pl.config.Readouts*leastMessageBytes) * enlarged(each.fetched) / max(pl.sizer.eventBytes, 1)
+	return max((pl.timing.Park/4).Seconds()/(c.time(each)*c.builders), least)
 }
 
 // sharedSliceEvents is the size of a slice if hundreds of readouts and the farm keep one machine busy, and otherwise 0. A
