@@ -86,14 +86,15 @@ func (d *Dispatcher) hedge(now time.Duration, a *attempt) {
 	d.takeBack(a)
 }
 
-// usual is how long an attempt can be expected to take.
+// usual is how long an attempt can be expected to take. A backlog's slices can be several times as large as the recent ones.
 func (d *Dispatcher) usual(a *attempt) time.Duration {
-	usual := max(leastLate/2, d.planner.Typical(), d.planner.Inherited())
+	forItsSize := d.planner.OwnTime(&a.plan)
+	usual := max(leastLate/2, d.planner.Typical(), d.planner.Inherited(), forItsSize)
 	switch {
 	case a.seen.Stage == wire.Writing: // the builder moves a slow write to other stores by itself, which fetches nothing again
 		return max(usual, d.timing.Park/2)
 	case a.plan.Halved: // it is with the quickest builder, and late already
-		return usual / 2
+		return max(usual/2, forItsSize)
 	}
 	return usual
 }

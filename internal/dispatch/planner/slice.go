@@ -114,6 +114,11 @@ func (pl *Planner) Bytes(s *Slice) float64 {
 	return float64(s.Events) * s.each.fetched * pl.sizer.eventBytes
 }
 
+// OwnTime is how long a builder of the usual pace works on a slice, or 0 until that pace is known.
+func (pl *Planner) OwnTime(s *Slice) time.Duration {
+	return time.Duration(pl.flow.pace * pl.capacity.prices.farm(s.each.times(float64(s.Events))))
+}
+
 // Give records that a slice has been given out. Unless it is a trial, on which no ID depends, it is in flight from now on.
 func (pl *Planner) Give(now time.Duration, s *Slice, trial bool) {
 	if pl.paceCatchUp(now, s); !trial {
