@@ -105,7 +105,9 @@ func (pl *Planner) usualInFlight() float64 { return pl.catchUpRate() * pl.catchU
 // that begin together would also end together, and leave the ports and the processors idle in turns.
 func (pl *Planner) catchUpWaits(now time.Duration) bool {
 	c := &pl.catchUp
-	return c.on() && pl.flying >= leastInFlight && (c.begun && now < c.next || pl.inFlight.events >= catchUpWindow*pl.usualInFlight())
+	// Slices that took a few milliseconds say little of a farm that has slowed since, and so small a window would leave builders idle.
+	window := max(catchUpWindow*pl.usualInFlight(), pl.catchUpRate()*(pl.timing.Park/2).Seconds())
+	return c.on() && pl.flying >= leastInFlight && (c.begun && now < c.next || pl.inFlight.events >= window)
 }
 
 // followCatchUp ends the catching up when no slice waits any more, be it here or at the builders. If that does not come,

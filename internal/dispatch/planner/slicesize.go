@@ -112,7 +112,7 @@ func (pl *Planner) mostWhileShort(each work) float64 {
 	// Narrow ports at the farm look like a wait for some readout, so a readout's limit counts only on its own evidence.
 	elsewhere := func(l limit) bool {
 		m := &c.machines.all[l.machine]
-		return l.resource == theStores || l.kind == model.ReadoutResource && (c.machines.singledOut(l.machine) || m.queues() || m.heldUp)
+		return l.resource == theStores || l.kind == model.ReadoutResource && (c.machines.singledOut(l.machine) || m.saturated() || m.heldUp)
 	}
 	if !pl.ladder.short || !c.measured || pl.sizer.sliceBytes > timing.ModestSliceBytes || pl.SharesBusyProcessors() || slices.ContainsFunc(c.limits, elsewhere) {
 		return math.Inf(1)
