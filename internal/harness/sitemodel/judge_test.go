@@ -97,16 +97,43 @@ func missed(o *Outcome, limits []limit) string {
 
 func judge(t *testing.T, trials []trial) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("a fill has one goroutine, so the race detector would find nothing")
-	}
-	t.Parallel()
+	playInParallel(t)
 	for _, c := range trials {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			c.run(t)
 		})
 	}
+}
+
+// play returns a fill's outcomes under the seeds from first to last.
+func play(f Fill, first, last uint64) []*Outcome {
+	outcomes := make([]*Outcome, last+1-first)
+	var playing sync.WaitGroup
+	for i := range outcomes {
+		playing.Go(func() {
+			players <- struct{}{}
+			outcomes[i] = f.Play(first + uint64(i))
+			<-players
+		})
+	}
+	playing.Wait()
+	return outcomes
+}
+
+// playMany returns a fill's outcomes under the first so many seeds, for a test that judges them together.
+func playMany(t *testing.T, f Fill, seeds uint64) []*Outcome {
+	t.Helper()
+	playInParallel(t)
+	return play(f, 1, seeds)
+}
+
+func playInParallel(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("a fill has one goroutine, so the race detector would find nothing")
+	}
+	t.Parallel()
 }
 
 func (c *trial) run(t *testing.T) {
@@ -118,18 +145,9 @@ func (c *trial) run(t *testing.T) {
 	}
 	var results strings.Builder
 	shows := false
-	outcomes := make([]*Outcome, last+1)
-	var playing sync.WaitGroup
+	outcomes := play(c.Fill, first, last)
 	for seed := first; seed <= last; seed++ {
-		playing.Go(func() {
-			players <- struct{}{}
-			outcomes[seed] = c.Play(seed)
-			<-players
-		})
-	}
-	playing.Wait()
-	for seed := first; seed <= last; seed++ {
-		o := outcomes[seed]
+		o := outcomes[seed-first]
 		if fmt.Fprintf(&results, "\nseed %d: %v", seed, o); *timeline > 0 {
 			results.WriteString("\n" + o.Timeline())
 		}

@@ -60,6 +60,16 @@ func crowdedHosts(rate float64) Site {
 	return site
 }
 
+// narrowFarm is a small site whose six builders' ports together carry so many times the beam.
+func narrowFarm(times float64) Site {
+	const builders, rate, eventBytes = 6, 1000, 12_672
+	return Site{
+		Readouts: 3, Builders: builders, Rate: rate, EventBytes: eventBytes, SliceBytes: 16 << 20, Window: 16,
+		ReadoutPort: 10 * gigabit, BuilderPort: times * rate * eventBytes / builders, StorePorts: 20 * gigabit, LeastTimeout: link.LeastRetransmit,
+		Workers: 1, Costs: Costs{Message: 30 * us, Send: 8 * us, Receive: 14 * us, Judge: 8 * us},
+	}
+}
+
 // production has a machine for each node, and needs 45,000 slices a second.
 func production() Site {
 	return Site{
