@@ -91,6 +91,26 @@ func TestASuccessorCutsItsBacklogAsItsPredecessorWouldAndFillsAWindowGradually(t
 	}
 }
 
+// The predecessor's slices took 10 ms, so one in flight was enough for the beam. The builders now take 150 ms, and need fifteen.
+func TestASuccessorKeepsBuildersBusyThatHaveSlowedSinceVeryQuickSlices(t *testing.T) {
+	b := newBench(40)
+	b.now, b.beam = time.Second, false
+	b.Mark(600*ms, 6000, []uint64{0}, false)
+	b.Mark(time.Second, 10_000, nil, false)
+	for first := uint64(5000); first < 6000; first += 100 {
+		k := keptSlice(0, first, first+100)
+		k.Age, k.Took = b.now-time.Duration(first)*ms/10, 10*ms
+		b.AdoptDurable(b.now, b.all[0], k)
+	}
+	b.Release(b.now, ids.Of(ids.Range{End: 5000}))
+	for _, builder := range b.all {
+		b.takes[builder] = 150 * ms
+	}
+	if b.run(140 * ms); len(b.given) < 15 {
+		t.Errorf("it has %d slices in flight", len(b.given))
+	}
+}
+
 func TestAKeptAttemptMayRecordDeadTimeBeforeAnyMarkHasCome(t *testing.T) {
 	b, k := newBench(1), keptSlice(0, 20, 50)
 	b.Adopt(0, b.all[0], k)

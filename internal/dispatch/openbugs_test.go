@@ -19,6 +19,13 @@ func TestOpenBugAStarvedReadoutOfALargeSiteCausesDeadTimeAtFirst(t *testing.T) {
 	openbug.Expect(t, lost, "a starved readout of a large site loses beam that a prescale level would have carried")
 }
 
+// The top level needs two thirds to four fifths of these ports.
+func TestOpenBugFarmPortsThatBarelyCarryTheTopLevelCauseDeadTime(t *testing.T) {
+	lost := lostToNarrowPorts(func(r *rig, speed float64) { narrowFarmPorts(r, 0.6*speed) })
+	t.Logf("%.1f s of 720 were lost", lost)
+	openbug.Expect(t, lost > 0, "farm ports that suddenly narrow lose beam that the top level would have carried")
+}
+
 // Each outage takes two thirds of the spill. Prescales would empty it in between, but its events wait for stage two.
 func TestOpenBugAnOutageThatTakesMuchOfTheSpillBringsPrescales(t *testing.T) {
 	r := afterOutage(15, 1.1)

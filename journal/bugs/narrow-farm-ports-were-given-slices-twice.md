@@ -13,6 +13,6 @@
 | All, with no exception for the top level, and levels told apart by their declared costs | 3.6, but wrong estimates then cost up to 2.3 s each |
 | As kept | 7.5 |
 
-**Test.** `TestNarrowFarmPortsCostLittleBeam`. What is left is `TestOpenBugFarmPortsThatNarrowCauseDeadTime`.
+**Test.** `TestNarrowFarmPortsCauseNoDeadTime`. What was left was due to [large slices](narrow-farm-ports-got-large-slices.md).
 
 **Cost.** None was seen. The rejected designs are in the commit "Try designs for narrow ports at the farm and the stores, behind switches".

@@ -24,6 +24,6 @@ So the forecast brings the gain, and that of the other two changes is within the
 
 **Cost.** The calm sites of the model waste as many bytes as before. The fan-in site with faults wastes 5% more, which is 19 ms of beam in 18 s at 85% of its top rate.
 
-**A probable regression, not traced.** The tester of the limits slowed two of six builders' ports at a change of dispatcher, which left the farm 7% to spare for 2.5 s. The site shed in 11 of 20 handovers (2,456 events unexamined), and the earlier program in 4 of 20 (1,235). Neither had dead time, and with ports a sixth wider neither shed. The suspects are the forecast's hedges, which take no account of the farm's room until it is short, and the inherited paces. No fix has been tried, and no test shows it yet.
+**A probable regression, not traced.** The tester of the limits slowed two of six builders' ports at a change of dispatcher, which left the farm 7% to spare for 2.5 s. The site shed in 11 of 20 handovers (2,456 events unexamined), and the earlier program in 4 of 20 (1,235). Neither had dead time, and with ports a sixth wider neither shed. The suspects are the forecast's hedges, which take no account of the farm's room until it is short, and the inherited paces. It was [traced and mended later](a-successor-left-builders-idle.md), when the mean over 24 seeds got a test too.
 
 The rejected designs are in the commits "Try designs for starved builders and readouts, behind switches" and "Try variants of the hedge by age and of the recall, behind switches".

@@ -1,0 +1,31 @@
+# A successor left builders idle, and hedged its own large slices
+
+**Found** by the tester of the limits, as [a probable regression](old-slices-waited-for-slow-builders.md). Builders that slowed at a change of dispatcher brought prescales to a farm that still had room.
+
+**Causes.** The site's model and real processes showed different ones.
+
+- **The window.** A successor kept twice its predecessor's work in flight, but at least six slices. On a calm small site a slice takes 20 ms, so that meant six slices for five builders. The quick builders then stood idle during each write, and the farm was measured as short.
+- **The hedges.** A slice was late after twice the usual time, whatever its size. A backlog's slices were up to ten times as large as the usual ones, so sound ones were hedged, and so were their hedges.
+
+**Fix.** The window is at least 0.25 s of beam (`planner/catchup.go`), which a site with slices of 125 ms or more had already. A slice's usual time is at least what a builder needs for its size (`hedge.go`). A short farm also gets [smaller slices](narrow-farm-ports-got-large-slices.md).
+
+In both trials, the dispatcher among six builders hangs, and two more have about half of their ports for 2.5 s. That leaves 7% to spare in the model, and about 3% on real processes. All rows but the last two of real processes shared their cores with other tests.
+
+| Design | Handovers that shed in the model, of 150 | On real processes |
+|---|---|---|
+| `32c69332` | | 13 of 25 |
+| No inherited paces | 35 | |
+| Catching up in slices of 100 ms | 48 | 7 of 20 |
+| The usual time goes by size, and an inherited pace sets only the weight | 5 | 14 of 25 |
+| Smaller slices on a short farm | 20 | 14 of 22 |
+| Those, and the usual time goes by size | 2 | 6 of 8 |
+| Before | 47 | 15 of 25, and 5 of 12 on quiet cores |
+| As kept, with the wider window too | SHED | 0 of 24, on quiet cores |
+
+**The suspects.** Without `endsTooLate`, the model shed exactly as often. The inherited paces did make it shed more, because they halve the first sign that a builder has slowed. Real processes did not show that, and with the hedges mended it no longer matters, so they stay. The difference from `32c69332` was within the noise in our runs. So the fault was older than the change that was suspected.
+
+**Tests.** `TestASuccessorKeepsBuildersBusyThatHaveSlowedSinceVeryQuickSlices` and `TestSlowBuildersAtAHandoverSeldomBringPrescalesToAFarmWithRoom`. With 3% to spare the model still sheds now and then (`TestOpenBugSlowBuildersAtAHandoverBringPrescalesToAFarmWithLittleToSpare`).
+
+`TestTheMeanWorstResidenceAtAHandoverWithSlowBuilders` bounds the two older cases over 24 seeds. MEANS
+
+**Cost.** A hung builder is noticed as soon as before, but one that limps keeps a large slice for longer. The rejected designs are in the commit "Try designs for slow builders at a handover, behind switches".
