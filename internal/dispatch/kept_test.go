@@ -91,14 +91,14 @@ func TestASuccessorCutsItsBacklogAsItsPredecessorWouldAndFillsAWindowGradually(t
 	}
 }
 
-// The predecessor's slices took 10 ms, so one in flight was enough for the beam. The builders now take 150 ms, and need fifteen.
-func TestASuccessorKeepsBuildersBusyThatHaveSlowedSinceVeryQuickSlices(t *testing.T) {
+// The predecessor's slices had 10 events and took 10 ms, so the beam needed ten in flight. The backlog's slices have 64.
+func TestASuccessorThatEnlargesTinySlicesKeepsAsManyInFlight(t *testing.T) {
 	b := newBench(40)
 	b.now, b.beam = time.Second, false
 	b.Mark(600*ms, 6000, []uint64{0}, false)
 	b.Mark(time.Second, 10_000, nil, false)
-	for first := uint64(5000); first < 6000; first += 100 {
-		k := keptSlice(0, first, first+100)
+	for first := uint64(5000); first < 6000; first += 10 {
+		k := keptSlice(0, first, first+10)
 		k.Age, k.Took = b.now-time.Duration(first)*ms/10, 10*ms
 		b.AdoptDurable(b.now, b.all[0], k)
 	}
@@ -106,7 +106,7 @@ func TestASuccessorKeepsBuildersBusyThatHaveSlowedSinceVeryQuickSlices(t *testin
 	for _, builder := range b.all {
 		b.takes[builder] = 150 * ms
 	}
-	if b.run(140 * ms); len(b.given) < 15 {
+	if b.run(140 * ms); len(b.given) < 10 {
 		t.Errorf("it has %d slices in flight", len(b.given))
 	}
 }

@@ -4,10 +4,10 @@
 
 **Causes.** The site's model and real processes showed different ones.
 
-- **The window.** A successor kept twice its predecessor's work in flight, but at least six slices. On a calm small site a slice takes 20 ms, so that meant six slices for five builders. The quick builders then stood idle during each write, and the farm was measured as short.
+- **The window.** A successor kept twice its predecessor's work in flight, but at least six slices. A calm small site has slices of under ten events, and the successor's have 64, so that meant six slices for five builders. The quick builders then stood idle during each write, and the farm was measured as short.
 - **The hedges.** A slice was late after twice the usual time, whatever its size. A backlog's slices were up to ten times as large as the usual ones, so sound ones were hedged, and so were their hedges.
 
-**Fix.** The window is at least 0.25 s of beam (`planner/catchup.go`), which a site with slices of 125 ms or more had already. A slice's usual time is at least what a builder needs for its size (`hedge.go`). A short farm also gets [smaller slices](narrow-farm-ports-got-large-slices.md).
+**Fix.** The window grows with such slices, up to 0.25 s of beam (`planner/catchup.go`). A first version allowed 0.25 s on every site, and failed the test that a window fills gradually. A slice's usual time is at least what a builder needs for its size (`hedge.go`). A short farm also gets [smaller slices](narrow-farm-ports-got-large-slices.md).
 
 In both trials, the dispatcher among six builders hangs, and two more have about half of their ports for 2.5 s. That leaves 7% to spare in the model, and about 3% on real processes. All rows but the last two of real processes shared their cores with other tests.
 
@@ -24,8 +24,8 @@ In both trials, the dispatcher among six builders hangs, and two more have about
 
 **The suspects.** Without `endsTooLate`, the model shed exactly as often. The inherited paces did make it shed more, because they halve the first sign that a builder has slowed. Real processes did not show that, and with the hedges mended it no longer matters, so they stay. The difference from `32c69332` was within the noise in our runs. So the fault was older than the change that was suspected.
 
-**Tests.** `TestASuccessorKeepsBuildersBusyThatHaveSlowedSinceVeryQuickSlices` and `TestSlowBuildersAtAHandoverSeldomBringPrescalesToAFarmWithRoom`. With 3% to spare the model still sheds now and then (`TestOpenBugSlowBuildersAtAHandoverBringPrescalesToAFarmWithLittleToSpare`).
+**Tests.** `TestASuccessorThatEnlargesTinySlicesKeepsAsManyInFlight` and `TestSlowBuildersAtAHandoverSeldomBringPrescalesToAFarmWithRoom`. With 3% to spare the model still sheds now and then (`TestOpenBugSlowBuildersAtAHandoverBringPrescalesToAFarmWithLittleToSpare`).
 
-`TestTheMeanWorstResidenceAtAHandoverWithSlowBuilders` bounds the two older cases over 24 seeds. MEANS
+`TestTheMeanWorstResidenceAtAHandoverWithSlowBuilders` bounds the two older cases over 24 seeds. The means are 946 and 895 ms, and the bounds 980 and 920. They were 1,026 and 942 before the forecast.
 
 **Cost.** A hung builder is noticed as soon as before, but one that limps keeps a large slice for longer. The rejected designs are in the commit "Try designs for slow builders at a handover, behind switches".

@@ -105,9 +105,15 @@ func (pl *Planner) usualInFlight() float64 { return pl.catchUpRate() * pl.catchU
 // that begin together would also end together, and leave the ports and the processors idle in turns.
 func (pl *Planner) catchUpWaits(now time.Duration) bool {
 	c := &pl.catchUp
-	// Slices that took a few milliseconds say little of a farm that has slowed since, and so small a window would leave builders idle.
-	window := max(catchUpWindow*pl.usualInFlight(), pl.catchUpRate()*(pl.timing.Park/2).Seconds())
-	return c.on() && pl.flying >= leastInFlight && (c.begun && now < c.next || pl.inFlight.events >= window)
+	return c.on() && pl.flying >= leastInFlight && (c.begun && now < c.next || pl.inFlight.events >= pl.mostWhileCatchingUp())
+}
+
+// mostWhileCatchingUp is the events that a successor may have in flight. If it has enlarged its predecessor's tiny slices, the
+// window grows with them, up to half of Timing.Park. It would otherwise hold so few slices that builders stood idle.
+func (pl *Planner) mostWhileCatchingUp() float64 {
+	c, window := &pl.catchUp, catchUpWindow*pl.usualInFlight()
+	grown := window * c.sliceEvents() / float64(max(c.events/c.results, 1))
+	return max(window, min(grown, pl.catchUpRate()*(pl.timing.Park/2).Seconds()))
 }
 
 // followCatchUp ends the catching up when no slice waits any more, be it here or at the builders. If that does not come,
