@@ -9,7 +9,7 @@
 
 **Fix.** The window grows with such slices, up to 0.25 s of beam (`planner/catchup.go`). A first version allowed 0.25 s on every site, and failed the test that a window fills gradually. A slice's usual time is at least what a builder needs for its size (`hedge.go`). A short farm also gets [smaller slices](narrow-farm-ports-got-large-slices.md).
 
-In both trials, the dispatcher among six builders hangs, and two more have about half of their ports for 2.5 s. That leaves 7% to spare in the model, and about 3% on real processes. All rows but the last two of real processes shared their cores with other tests.
+In both trials, the dispatcher among six builders hangs, and two more have about half of their ports for 2.5 s. That leaves 7% to spare in the model, and about 3% on real processes. Unless a row says otherwise, the real processes shared their cores with other tests.
 
 | Design | Handovers that shed in the model, of 150 | On real processes |
 |---|---|---|
@@ -20,7 +20,8 @@ In both trials, the dispatcher among six builders hangs, and two more have about
 | Smaller slices on a short farm | 20 | 14 of 22 |
 | Those, and the usual time goes by size | 2 | 6 of 8 |
 | Before | 47 | 15 of 25, and 5 of 12 on quiet cores |
-| As kept, with the wider window too | SHED | 0 of 24, on quiet cores |
+| Smaller slices, the usual time by size, and a window of 0.25 s | 0 | 0 of 24, on quiet cores |
+| As kept, with a window that grows with the slices | 0 | 2 of 24, on quiet cores |
 
 **The suspects.** Without `endsTooLate`, the model shed exactly as often. The inherited paces did make it shed more, because they halve the first sign that a builder has slowed. Real processes did not show that, and with the hedges mended it no longer matters, so they stay. The difference from `32c69332` was within the noise in our runs. So the fault was older than the change that was suspected.
 
