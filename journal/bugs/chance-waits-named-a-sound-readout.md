@@ -12,6 +12,6 @@
 
 When one narrow port recovered and two others narrowed, the first one's lower limit hid them, and they were named in 1 of 8 looks. Another short machine that is singled out is now named in its place (`TestTheLimitOfAMachineThatHasRecoveredDoesNotHideAnother`). In one run that was 7 of 12 looks, and 4 still named the machine that had recovered.
 
-**What failed.** A machine with first boards was still not named in that case, since narrow farm ports cause as long a wait for it. That was [mended later](a-readout-with-first-boards-went-unnamed.md). The commit "Try naming a short readout whenever the farm seems to have ample room" named it in 14 of 22 looks. But the farm's estimate is low while its builders are thought to wait for a readout, and the first script blamed sound readouts again in 2 runs of 3. No name is better than a wrong one, which the earlier program gave in half of the looks at narrow farm ports.
+**What failed, and is still open.** A machine with first boards is still not named in that case, since narrow farm ports cause the same waits for it (`TestOpenBugTheMachineWithTheFirstBoardsIsNotNamedUnderEarlyPrescales`). The commit "Try naming a short readout whenever the farm seems to have ample room" named it in 14 of 22 looks. But the farm's estimate is low while its builders are thought to wait for a readout, and the first script blamed sound readouts again in 2 runs of 3. No name is better than a wrong one, which the earlier program gave in half of the looks at narrow farm ports.
 
 **Cost.** Where all of a few readouts are equally short, alarms name the role, or say that the cause is unknown. After a shortage at the farm, the farm is blamed for about 4 s more.

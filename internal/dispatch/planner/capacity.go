@@ -151,7 +151,7 @@ func (c *capacity) note(now time.Duration, a *Attempt, r wire.Result, done work)
 	}
 	f.unseen += max(took-(r.Fetching+r.Judging+r.Packing+r.Writing).Seconds(), 0)
 	f.building, f.writing, f.waited = f.building+(r.Fetching+r.Judging).Seconds(), f.writing+r.Writing.Seconds(), f.waited+r.Waited.Seconds()
-	c.machines.note(r, a.step.rounds() == 1, float64(a.Events)*c.prices.eventBytes)
+	c.machines.note(r, a.step.rounds() == 1)
 }
 
 // aftermath is how long the results that an outage has held up may take to come in. They come in a burst, which says nothing

@@ -114,27 +114,20 @@ func (m *machines) startFrom(start parcel.Set) {
 	}
 }
 
-// note takes the result of an attempt that was built whole or in two steps. Its events would have wholeBytes if they were whole.
-func (m *machines) note(r wire.Result, whole bool, wholeBytes float64) {
+// note takes a result. Only whole events ask the same of every machine: in two steps, a builder with a narrow port waits
+// longest for one that has the first boards, so that wait is no evidence against it.
+func (m *machines) note(r wire.Result, whole bool) {
 	if r.Slowest < len(m.of) {
 		on := &m.all[m.of[r.Slowest]]
 		m.repeats = smooth(m.repeats, ratio(on.waited+on.fresh, m.waited))
 		on.fresh, m.waited = on.fresh+r.Waited.Seconds(), m.waited+r.Waited.Seconds()
-		if (whole || on.start == 0 || m.othersWereQuick(on, r, wholeBytes)) && len(m.all) <= fewMachines && r.Waited > timing.LagAfter {
+		if (whole || on.start == 0) && len(m.all) <= fewMachines && r.Waited > timing.LagAfter {
 			for i := range m.all {
 				m.all[i].blamed *= 1 - 1.0/blameMemory
 			}
 			on.blamed++
 		}
 	}
-}
-
-// othersWereQuick reports whether an attempt in two steps got the rest of its bytes far faster than those of a machine with
-// first boards. Such a machine sends the most, so a builder whose own port is narrow waits longest for it too. But that port would slow the rest as well.
-func (m *machines) othersWereQuick(on *machine, r wire.Result, wholeBytes float64) bool {
-	const farFaster = 5
-	own := wholeBytes * on.start * ratio(float64(on.boards.Len()), float64(m.boards))
-	return r.Ending == wire.Durable && farFaster*(r.Fetching-r.Waited).Seconds()*float64(r.Bytes) < r.Fetching.Seconds()*(float64(r.Bytes)-own)
 }
 
 // singledOut reports whether the waits for a machine are evidence against it. A builder whose own port is narrow loses packets

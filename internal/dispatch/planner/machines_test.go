@@ -1,11 +1,10 @@
 package planner
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"valmont.example/kestrel/internal/format/parcel"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/proto/model"
 	"valmont.example/kestrel/internal/proto/wire"
 )
@@ -39,32 +38,20 @@ func TestAMachineWithNoFirstBoardsIsSingledOutInTwoSteps(t *testing.T) {
 	}
 }
 
-// Under early prescales, the machine with the first boards sends a quarter of the beam. Narrow ports at the farm cause as long
-// a wait for it, but they slow the rest of each fetch too. The times are from real processes.
-func TestTheMachineWithTheFirstBoardsIsNamedUnderEarlyPrescalesIfTheOthersAreQuick(t *testing.T) {
-	const events, firstBytes = 100, 100 * rigEventBytes / 6
-	for name, test := range map[string]struct {
-		fetching time.Duration
-		bytes    int
-		named    bool
-	}{
-		"its port is narrow":                               {405 * time.Millisecond, 2 * firstBytes, true},
-		"the farm's ports are narrow":                      {580 * time.Millisecond, 2 * firstBytes, false},
-		"they are narrow, and the others send very little": {420 * time.Millisecond, firstBytes * 21 / 20, false},
-	} {
-		pl := forReadouts(6)
-		c := &pl.capacity
-		pl.rate, pl.farmSpeed.eventsPerS = 1000, 10_000
-		c.machines.boards, c.machines.all[0].boards, c.machines.all[0].start = 6, parcel.SetBelow(1), 1
-		c.limits = []limit{{resource: resource{model.ReadoutResource, 0}, perS: 250}}
-		for range blameMemory {
-			result := wire.Result{Ending: wire.Durable, Bytes: test.bytes, Fetching: test.fetching, Waited: 400 * time.Millisecond}
-			c.note(time.Second, &Attempt{Slice: Slice{Events: events, step: step{early: true}}}, result, wholeEvent)
-		}
-		if names, load := pl.readoutLoad(); load <= 1 || slices.Equal(names, []string{"readout-0"}) != test.named {
-			t.Errorf("if %s, %v are named with a load of %v", name, names, load)
-		}
+// Under early prescales, the machine with the first boards sends a quarter of the beam. Narrow ports at the farm cause the same waits.
+func TestOpenBugTheMachineWithTheFirstBoardsIsNotNamedUnderEarlyPrescales(t *testing.T) {
+	pl := forReadouts(6)
+	c := &pl.capacity
+	pl.rate, pl.farmSpeed.eventsPerS, c.machines.all[0].start = 1000, 10_000, 1
+	c.limits = []limit{{resource: resource{model.ReadoutResource, 0}, perS: 250}}
+	for range blameMemory {
+		c.note(time.Second, &Attempt{Slice: Slice{step: step{early: true}}}, wire.Result{Waited: 200 * time.Millisecond}, wholeEvent)
 	}
+	names, load := pl.readoutLoad()
+	if load <= 1 {
+		t.Fatalf("the readouts' load is %v", load)
+	}
+	openbug.Expect(t, len(names) == 0, "a readout with the first boards is not named if its port narrows under early prescales")
 }
 
 // A machine's limit is kept for as long as the prescales last, even if it has recovered and another is now their cause.
