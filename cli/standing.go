@@ -96,6 +96,10 @@ func awaitEmpty(cmd *cobra.Command, c *connection, name string) error {
 			}
 			return true, retireObstacle(status, status.Nodes[at])
 		}
-		return left == 0, nil
+		if left > 0 {
+			return false, nil
+		}
+		_, err = c.Control.Stores(cmd.Context()) // unlike the status, this waits for the mirrors, by which a recovery would go
+		return true, err
 	})
 }

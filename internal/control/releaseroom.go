@@ -11,41 +11,52 @@ import (
 	"valmont.example/kestrel/internal/control/ledger"
 	"valmont.example/kestrel/internal/format/conditions"
 	"valmont.example/kestrel/internal/monitor/view"
+	"valmont.example/kestrel/internal/proto/nodeapi"
 	"valmont.example/kestrel/internal/proto/rpc"
 )
 
-// checkRoom fails if a stored menu brings a new release, and some working farm node cannot hold the menu's releases beside
+// checkRoom fails if a stored menu brings a new release, and too few working farm nodes can hold the menu's releases beside
 // those of the menus that others lists.
 func (l *leader) checkRoom(version string, others func(*ledger.Ledger) []string) error {
 	var isNew bool
-	var own, rest, all int64
+	var need releaseBytes
 	l.apply(func(lg *ledger.Ledger, _ time.Time) {
 		wanted, inUse, beside := releasesOf(lg, version), releasesOf(lg, append(menusAtWork(lg), versionInForce(lg))...), releasesOf(lg, others(lg)...)
 		isNew = slices.ContainsFunc(wanted, func(hash string) bool { return !slices.Contains(inUse, hash) })
-		own, rest, all = bytesOf(lg, wanted), bytesOf(lg, beside), bytesOf(lg, slices.Concat(wanted, beside))
+		need = releaseBytes{own: bytesOf(lg, wanted), rest: bytesOf(lg, beside), all: bytesOf(lg, slices.Concat(wanted, beside))}
 	})
 	if !isNew {
 		return nil
 	}
-	var tooSmall, tooFull []string
 	farm, _ := l.farmAtWork()
+	return need.checkFarm(version, farm)
+}
+
+// releaseBytes is the size of a menu's releases, of those beside which it would run, and of both together.
+type releaseBytes struct{ own, rest, all int64 }
+
+func (need releaseBytes) checkFarm(version string, farm []*nodeapi.Heartbeat) error {
+	var tooSmall, tooFull []string
 	for _, beat := range farm {
 		switch room := beat.ReleaseRoom; {
 		case room == 0: // its program does not say
-		case own > room:
+		case need.own > room:
 			tooSmall = append(tooSmall, beat.Node.Name())
-		case all > room && rest <= room: // a node that is overfull already needs a smaller release to replace the others
+		case need.all > room && need.rest <= room: // a node that is overfull already needs a smaller release to replace the others
 			tooFull = append(tooFull, beat.Node.Name())
 		}
+	}
+	if workersOf(farm, slices.Concat(tooSmall, tooFull)...) >= workersNeeded(farm) { // as for any other fault of a few nodes
+		return nil
 	}
 	const danger = "which is over half of the memory of %s, so a faulty disk could change them unnoticed. "
 	if len(tooSmall) > 0 {
 		return rpc.ErrConflict.With("the releases of menu %s have %d MiB, "+danger+"Make them smaller, restart those nodes with more memory, or retire them",
-			conditions.Base(version), own>>20, view.SomeOf(tooSmall))
+			conditions.Base(version), need.own>>20, view.SomeOf(tooSmall))
 	} else if len(tooFull) > 0 {
 		return rpc.ErrConflict.With("the releases of menu %s have %d MiB together with those in use, "+danger+
 			"Go on with the menu in force, and switch between fills, once the runs have drained; or restart those nodes with more memory",
-			conditions.Base(version), all>>20, view.SomeOf(tooFull))
+			conditions.Base(version), need.all>>20, view.SomeOf(tooFull))
 	}
 	return nil
 }

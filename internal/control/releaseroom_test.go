@@ -97,3 +97,18 @@ func TestANewReleaseIsRefusedIfAFarmNodeCannotHoldIt(t *testing.T) {
 	})
 	check("beside the release of a move", 7*mib, "new", inForce(0), tooFull)
 }
+
+func TestASmallFarmNodeStopsNoReleaseThatEnoughOthersCanHold(t *testing.T) {
+	for small, refused := range map[int]bool{1: false, 2: false, 3: true} {
+		var farm []*nodeapi.Heartbeat
+		for i := range 20 {
+			farm = append(farm, &nodeapi.Heartbeat{Node: site.Node{Role: site.Farm, Index: i}, ReleaseRoom: 9})
+		}
+		for _, beat := range farm[:small] {
+			beat.ReleaseRoom = 4
+		}
+		if err := (releaseBytes{own: 5, all: 5}).checkFarm("v", farm); (err != nil) != refused {
+			t.Errorf("with %d small nodes of 20, the release gives %v", small, err)
+		}
+	}
+}

@@ -77,7 +77,9 @@ func (l *leader) unproved(lg *ledger.Ledger) bool {
 func (l *leader) commandsWait(lg *ledger.Ledger) bool { return l.unproved(lg) && !lg.Blank() }
 
 // writings are the calls that give what people have written or ordered. The crew needs none of them to find the silent stores.
-var writings = []string{userapi.CallHistory.Path, userapi.CallNotes.Path, userapi.CallMenu.Path, userapi.CallMenus.Path, userapi.CallMenuHistograms.Path}
+var writings = []string{
+	userapi.CallHistory.Path, userapi.CallNotes.Path, userapi.CallMenu.Path, userapi.CallMenus.Path, userapi.CallMenuHistograms.Path, userapi.CallHistograms.Path,
+}
 
 // needsProvedList reports whether a request is a command, or asks for writings, and could be a revoked user's. A control
 // node's page has a node's credentials too, but calls over a node's connection. A recovery is how the list gets proved, and

@@ -97,6 +97,7 @@ func TestAnOldBackupTakesNoUsersCommandUntilAStoreVouchesForItsList(t *testing.T
 		"history": func() error { _, err := c.operator.History(ctx); return err },
 		"notes":   func() error { _, err := c.operator.Notes(ctx, "any"); return err },
 		"menus":   func() error { _, err := c.operator.Menus(ctx); return err },
+		"counts":  func() error { _, err := c.operator.Histograms(ctx, userapi.HistogramQuery{Run: 1}); return err },
 		"menu":    func() error { _, err := c.operator.Menu(ctx, ""); return err },
 	} {
 		asking.Go(func() {
@@ -106,7 +107,13 @@ func TestAnOldBackupTakesNoUsersCommandUntilAStoreVouchesForItsList(t *testing.T
 		})
 	}
 	asking.Wait()
+	if changes := must(c.operator.Past(ctx, 0)).Changes; len(changes) > 0 {
+		t.Errorf("a user who may be revoked gets the history with the trends: %+v", changes)
+	}
 	beat(c.site.Of(site.Store)[0], true)
+	if len(must(c.operator.Past(ctx, 0)).Changes) == 0 {
+		t.Error("the trends still lack the history")
+	}
 	c.want(c.operator.Acknowledge(ctx, "none"), rpc.ErrNotFound)
 	openbug.Expect(t, refusal == nil, "L14: control shows its status by an old backup's list of revoked users")
 }

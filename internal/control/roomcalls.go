@@ -30,7 +30,9 @@ func (l *leader) past(c caller, query userapi.PastQuery) (model.Past, error) {
 		for i := range past.Runs { // trends need neither, and they are long
 			past.Runs[i].Detector.Parts, past.Runs[i].Scenario = nil, ""
 		}
-		past.Changes = changesSince(lg, from)
+		if !l.commandsWait(lg) { // or the caller may be revoked
+			past.Changes = changesSince(lg, from)
+		}
 		return past, nil
 	})
 }

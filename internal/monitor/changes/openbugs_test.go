@@ -65,3 +65,11 @@ func TestOpenBugShortRunsHideAChangeOfASparseHistogram(t *testing.T) {
 	}
 	openbug.Expect(t, foundWithRunsOf(20) == "", "a change is missed if no run has three periods of its histogram")
 }
+
+func TestOpenBugAReferenceThatDoesNotMatchIsIgnored(t *testing.T) {
+	spec := massSpec
+	spec.Reference = 1 // which has no counts of this form, so the histogram comes without them
+	r := newRig(t, spec)
+	r.event = func() { r.enter(3.2 + 0.03*r.NormFloat64()) }
+	openbug.Expect(t, r.foundAfter(60) == "", "nothing says that a histogram is not held against the reference that it names")
+}
