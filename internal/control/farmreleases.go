@@ -127,7 +127,7 @@ func summarize(p userapi.FarmProgress) string {
 func (l *leader) awaitSetUp(ctx context.Context, version string, wait time.Duration) (userapi.FarmProgress, error) {
 	for began := time.Now(); ; {
 		l.algorithms.farm.ask(version)
-		farm, unheard := l.farmAtWork()
+		farm, unheard := l.farmInUse()
 		p := l.algorithms.farm.progress(version, farm)
 		knowsFarm := !unheard || time.Since(l.roster.Began) > l.roster.LateAfter // a new leader has yet to hear all nodes
 		p.Enough, p.Summary = p.Enough && knowsFarm, summarize(p)

@@ -165,9 +165,9 @@ func (l *leader) askHistograms(_ caller, question nodeapi.HistogramQuestion) (no
 		}
 	}
 	if len(question.Fills) > 0 {
-		l.applyInTurn(&l.farmTurn, func(lg *ledger.Ledger, _ time.Time) {
+		l.applyInTurn(&l.farmTurn, func(lg *ledger.Ledger, now time.Time) {
 			for _, fill := range question.Fills {
-				answer.Runs[fill], answer.Final[fill] = lg.RunStarts(fill)
+				answer.Runs[fill], answer.Final[fill] = lg.RunStarts(fill, now)
 			}
 		})
 	}

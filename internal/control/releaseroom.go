@@ -28,7 +28,7 @@ func (l *leader) checkRoom(version string, others func(*ledger.Ledger) []string)
 	if !isNew {
 		return nil
 	}
-	farm, _ := l.farmAtWork()
+	farm, _ := l.farmInUse()
 	return need.checkFarm(version, farm)
 }
 

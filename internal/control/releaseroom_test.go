@@ -112,3 +112,16 @@ func TestASmallFarmNodeStopsNoReleaseThatEnoughOthersCanHold(t *testing.T) {
 		}
 	}
 }
+
+func TestADrainedFarmNodeHasNoSayInWhetherAReleaseCanRun(t *testing.T) {
+	farm := []*nodeapi.Heartbeat{{Node: site.Node{Role: site.Farm}}, {Node: site.Node{Role: site.Farm, Index: 1}}}
+	members := []ledger.Member{{Node: farm[0].Node}, {Node: farm[1].Node}}
+	for drained, want := range []int{2, 1, 2} { // if all are drained, all get work
+		for i := range drained {
+			members[i].Drain.Until = time.Unix(1000, 0)
+		}
+		if left := withoutDrained(farm, members); len(left) != want || left[want-1] != farm[1] {
+			t.Errorf("with %d nodes drained, %d count", drained, len(left))
+		}
+	}
+}

@@ -96,6 +96,27 @@ func (r *roster) looksNew(members []ledger.Member, now time.Time) bool {
 	return true
 }
 
+// farmInUse is farmAtWork without the drained nodes.
+func (l *leader) farmInUse() (beats []*nodeapi.Heartbeat, unheard bool) {
+	beats, unheard = l.farmAtWork()
+	l.apply(func(lg *ledger.Ledger, _ time.Time) { beats = withoutDrained(beats, lg.Members()) })
+	return beats, unheard
+}
+
+// withoutDrained keeps the drained nodes only if there are no others, since they then get the work.
+func withoutDrained(farm []*nodeapi.Heartbeat, members []ledger.Member) []*nodeapi.Heartbeat {
+	drained := map[string]bool{}
+	for _, m := range members {
+		if m.Drain.InForce() {
+			drained[m.Node.Name()] = true
+		}
+	}
+	if left := slices.DeleteFunc(slices.Clone(farm), func(beat *nodeapi.Heartbeat) bool { return drained[beat.Node.Name()] }); len(left) > 0 {
+		return left
+	}
+	return farm
+}
+
 // farmAtWork returns the last heartbeat of each farm node that is present and alive. unheard means that this leader has
 // never heard from some present farm node.
 func (l *leader) farmAtWork() (beats []*nodeapi.Heartbeat, unheard bool) {

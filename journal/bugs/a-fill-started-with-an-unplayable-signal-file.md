@@ -12,4 +12,4 @@
 
 **Tests.** `TestNoRunStartsWithASignalFileThatNoBoardCanPlay` and `TestAnUpgradeIsNotFinishedWhileControlLacksTheSignalFiles`.
 
-**Cost.** Each start on such a site parses the files once more.
+**Cost.** Each start on such a site parses the files once more. A bad copy on the operator's own machine refuses the start too, until it is mended or removed.

@@ -11,3 +11,5 @@
 **Tests.** `TestAFirstDestinationWithANewURLIsFilledFromTheOthers`, `TestARefillDoesNotWaitForAHungSourceWhileAnotherIsSound`, `TestASpoiledSourceHasALossOfItsOwn` and `TestALossAtAnotherDestinationIsNotCountedAgainstTheJobsOwn`.
 
 **Cost.** One more request for each freed block that is copied, for the file's size.
+
+**What its tester found.** If every source had been silent, the refill waited for the first of them for ever, although the second had only stalled for 10 s. It now asks them all at once, and takes the first that answers, which costs one more reading of that file. `TestARefillTakesTheFirstSilentSourceThatAnswers` shows it.

@@ -418,8 +418,8 @@ func (l *Ledger) PayloadRanges(number ids.Run) ([]model.PayloadRange, error) {
 	return l.queries.PayloadRanges(number)
 }
 
-func (l *Ledger) RunStarts(number ids.Fill) (model.RunStarts, model.FinalRuns) {
-	return l.queries.RunStarts(number)
+func (l *Ledger) RunStarts(number ids.Fill, now time.Time) (model.RunStarts, model.FinalRuns) {
+	return l.queries.RunStarts(number, now)
 }
 
 func (l *Ledger) Runs() []model.RunInfo { return l.queries.Runs() }

@@ -92,6 +92,20 @@ func TestTheDecisionsAloneSayWhereAMenuBegan(t *testing.T) {
 	}
 }
 
+func TestABlockOfAMenuThatWasTakenBackLacksEveryLaterChange(t *testing.T) {
+	r := newRig(t, 1)
+	r.cut(9, false)
+	f := r.fills.Get(1)
+	f.Schedule.Menus = []model.MenuChange{{Menu: "old"}, {Menu: "first"}, {FromBlock: 1, Menu: "second"}}
+	for block := range uint64(5) {
+		f.NoteMenu(block, "old")
+	}
+	want := []string{"menu first began 5 blocks late, at block 5 of run 1", "menu second began 4 blocks late, at block 5 of run 1"}
+	if got := r.toldOnceClosed(6); !slices.Equal(got, want) {
+		t.Errorf("the history gets %q", got)
+	}
+}
+
 func TestTheHistorySaysThatAChangeNeverBeganIfItsFillEndedFirst(t *testing.T) {
 	r := newRig(t, 1)
 	r.cut(5, false)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"valmont.example/kestrel/internal/control/ledger/timeline"
 	"valmont.example/kestrel/internal/format/ids"
@@ -11,11 +12,11 @@ import (
 )
 
 // RunStarts says where each run of a fill begins, and how far that is final. The list is empty if there is no such fill.
-func (qu *queries) RunStarts(number ids.Fill) (starts model.RunStarts, final model.FinalRuns) {
+func (qu *queries) RunStarts(number ids.Fill, now time.Time) (starts model.RunStarts, final model.FinalRuns) {
 	f := qu.fills.Get(number)
 	if f == nil || f.LastRun().Number > timeline.LastNumber(qu.fills.Announced()) { // the next leader may lack that run
 		return nil, final
-	} else if !qu.commits.Current() || qu.answers.Stale() != "" { // this ledger may lack a later one
+	} else if qu.answers.Stale() != "" || !qu.commits.Current() && !qu.commits.Stalled(now) { // this ledger may lack a later one
 		return nil, final
 	}
 	for _, r := range f.Runs {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"valmont.example/kestrel/internal/control/commitlog"
 	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/proto/mirrorwire"
 	"valmont.example/kestrel/internal/proto/nodeapi"
@@ -12,7 +13,7 @@ import (
 // wantLocated checks the run to which an event's counts go. It is 0 while they must wait.
 func (r *rig) wantLocated(block, id uint64, want ids.Run) {
 	r.Helper()
-	starts, final := r.RunStarts(1)
+	starts, final := r.RunStarts(1, r.clock)
 	if run, _ := starts.Locate(block, id, final); run != want {
 		r.Errorf("event %d of block %d is in run %d, and should be in %d, by %+v and %+v", id, block, run, want, starts, final)
 	}
@@ -42,6 +43,10 @@ func TestCountsWaitForALedgerThatIsKnownToBeCurrent(t *testing.T) {
 	r.elect()
 	r.wantLocated(1, blockIDs, 0)
 	r.pass(time.Second)
+	r.wantLocated(1, blockIDs, 1)
+
+	r.elect()
+	r.clock = r.clock.Add(commitlog.Patience + time.Second) // the stores are silent, which may last while the beam goes on
 	r.wantLocated(1, blockIDs, 1)
 
 	r.elect()

@@ -74,13 +74,34 @@ func (t *transfer) refill(ctx context.Context, b model.Block, e manifest.Entry) 
 			return true
 		}
 	}
-	return slices.ContainsFunc(silent, func(from source) bool {
-		err := t.refillFrom(ctx, from, e, false)
-		if err == nil {
-			silentSources.Delete(from.in)
+	return t.refillFromSilent(ctx, silent, e)
+}
+
+// refillFromSilent tries the sources in the order in which they answer.
+func (t *transfer) refillFromSilent(ctx context.Context, silent []source, e manifest.Entry) bool {
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+	answered := make(chan source, len(silent))
+	for _, from := range silent {
+		go func() {
+			if len(silent) > 1 {
+				_ = from.ReadBack(asking, e.File, io.Discard) // refillFrom meets any fault again
+			}
+			answered <- from
+		}()
+	}
+	for range silent {
+		select {
+		case from := <-answered:
+			if t.refillFrom(ctx, from, e, false) == nil {
+				silentSources.Delete(from.in)
+				return true
+			}
+		case <-ctx.Done():
+			return false
 		}
-		return err == nil
-	})
+	}
+	return false
 }
 
 // refillFrom copies a file from one source, and reads it back. A source that has altered the file has a loss of its own.

@@ -89,19 +89,38 @@ func TestAFirstDestinationWithANewURLIsFilledFromTheOthers(t *testing.T) {
 	c.refill(r, supervisor{run: c.run})
 }
 
-// A lease makes others wait to open a file, as a hung mount does. The kernel breaks it after 45 s.
+// hang takes a lease on each file. That makes others wait to open it, as a hung mount does. The kernel breaks it after 45 s.
+func (r rig) hang() (end func()) {
+	var files []*os.File
+	for _, e := range r.manifest().Blocks[:3] {
+		file, err := os.Open(r.path(e.File))
+		r.must(err)
+		files = append(files, file)
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+		r.must(err)
+	}
+	return func() {
+		for _, file := range files {
+			_ = file.Close() // only read
+		}
+	}
+}
+
+func TestARefillTakesTheFirstSilentSourceThatAnswers(t *testing.T) {
+	c := newThreeCopies(t)
+	defer c.at[0].hang()()
+	began := time.Now()
+	time.AfterFunc(12*time.Second, c.at[1].hang()) // by when both count as silent
+	if c.refill(c.at[2], supervisor{run: c.run}); time.Since(began) > 40*time.Second {
+		t.Error("it has waited for the source that is still hung")
+	}
+}
+
 func TestARefillDoesNotWaitForAHungSourceWhileAnotherIsSound(t *testing.T) {
 	for name, role := range map[string]struct{ emptied, hung int }{"of the first": {0, 1}, "of the second": {1, 0}} {
 		t.Run(name, func(t *testing.T) {
 			c := newThreeCopies(t)
-			hung := c.at[role.hung]
-			for _, e := range hung.manifest().Blocks[:3] {
-				file, err := os.Open(hung.path(e.File))
-				hung.must(err)
-				defer func() { hung.must(file.Close()) }()
-				_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
-				hung.must(err)
-			}
+			defer c.at[role.hung].hang()()
 			began := time.Now()
 			if c.refill(c.at[role.emptied], supervisor{run: c.run}); time.Since(began) > 40*time.Second {
 				t.Error("it has waited for the hung source")

@@ -20,21 +20,24 @@ type LateMenu struct {
 // NoteMenu records the changes that a block lacks, given a menu that decided some of it. It reports whether there are any.
 func (f *Fill) NoteMenu(block uint64, menu string) (late bool) {
 	marked, moves := f.Marked(block), f.RunOfBlock(block).OwnMoves()
+	parked, from := conditions.AsParked(menu), -1
 	var due []model.MenuChange
 	for i, change := range f.Schedule.Menus {
-		if change.Due() <= marked && !takenBack(change, f.Schedule.Menus[i+1:]) {
+		if change.Due() > marked {
+			continue
+		} else if !takenBack(change, f.Schedule.Menus[i+1:]) {
 			due = append(due, change)
+		}
+		if change.Menu == parked || conditions.Rebase(change.Menu, moves.Moves[conditions.Base(change.Menu)]) == parked {
+			from = len(due)
 		}
 	}
 	if len(due) == 0 || slices.Contains(moves.Former, conditions.Base(menu)) { // an earlier move could have led from any menu to this one
 		return false
+	} else if from < 0 { // the schedule no longer has the menu
+		from = len(due) - 1
 	}
-	lacked := due[len(due)-1:] // if the schedule no longer has the menu
-	for i, change := range due {
-		if parked := conditions.AsParked(menu); change.Menu == parked || conditions.Rebase(change.Menu, moves.Moves[conditions.Base(change.Menu)]) == parked {
-			lacked = due[i+1:]
-		}
-	}
+	lacked := due[from:]
 	for _, change := range lacked {
 		at := slices.IndexFunc(f.LateMenus, func(l LateMenu) bool { return l.Menu == change.Menu && l.Due == change.Due() })
 		if at < 0 {
