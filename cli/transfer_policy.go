@@ -62,7 +62,7 @@ Name a destination only if you have replaced or emptied its storage, which then 
 			}
 			state := "every destination is trusted"
 			if len(replaced) > 0 {
-				state = fmt.Sprintf("no mover sees other storage at %s. If you have only just replaced it, give this command again once the alarm has come", strings.Join(replaced, " or "))
+				state = fmt.Sprintf("no mover sees other storage at %s. If you have replaced it, see that a mover runs, and give this command again once the alarm has come", strings.Join(replaced, " or "))
 			}
 			return o.sayDone(cmd, map[string][]string{"trusted": urls}, state, "the site trusts %s again", strings.Join(urls, " and "))
 		}),

@@ -4,7 +4,7 @@ Each entry records a design decision or an investigation: the problem, the optio
 those of its time; [the docs](../README.md#documentation) describe the product as it is.
 The fault scripts that entries name are in the folder `faults/` of commit `f2fe9f4`.
 
-[The targets](the-targets.md) gives each aim of the latest round with its measured figure.
+[The state of each bug](state-of-the-later-bugs.md) gives every bug since `52283076` as fixed, open or a limit, with its test and what its fix cost. [The targets](the-targets.md) gives the aims of the work before that, with their measured figures.
 
 ## The data path
 
@@ -152,6 +152,7 @@ The fault scripts that entries name are in the folder `faults/` of commit `f2fe9
 - [the-floor-and-the-faster-path.md](checks/the-floor-and-the-faster-path.md): Tests of the ladder's floor, the faster data path, spares and guards.
 - [limits-and-excuses.md](checks/limits-and-excuses.md): Verdicts on the limits, the weakened promises and the loosened judges.
 - [the-other-rows.md](checks/the-other-rows.md): Tests of the fixes of histograms, yields, copies, feeders and the planner.
+- [the-rest-of-the-rows.md](checks/the-rest-of-the-rows.md): Tests of the last fixes, and the last check.
 
 ## Speed and scale
 
@@ -628,3 +629,41 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [an-uncabled-spare-kept-a-stopped-fill.md](bugs/an-uncabled-spare-kept-a-stopped-fill.md): An uncabled spare kept a stopped fill from the holder that had its events.
 - [four-faults-of-setting-packets-aside.md](bugs/four-faults-of-setting-packets-aside.md): Four faults of setting packets aside.
 - [the-manual-contradicted-itself.md](bugs/the-manual-contradicted-itself.md): The manual contradicted itself.
+- [a-backlog-did-not-clear-on-crowded-cores.md](bugs/a-backlog-did-not-clear-on-crowded-cores.md): A backlog did not clear on crowded cores.
+- [a-backlogs-meant-change-alarmed-again.md](bugs/a-backlogs-meant-change-alarmed-again.md): A backlog's meant change alarmed again.
+- [a-backlogs-usual-counts-were-not-handed-on.md](bugs/a-backlogs-usual-counts-were-not-handed-on.md): A backlog's usual counts were not handed on.
+- [a-bare-mount-point-got-files.md](bugs/a-bare-mount-point-got-files.md): A bare mount point got stray folders, and a whole run by command.
+- [a-cut-off-holders-spill-was-not-fetched.md](bugs/a-cut-off-holders-spill-was-not-fetched.md): A holder that was only cut off lost its last events to a spare.
+- [a-drained-node-refused-a-start.md](bugs/a-drained-node-refused-a-start.md): A drained farm node refused every start.
+- [a-fallback-named-blocks-with-nothing-to-judge.md](bugs/a-fallback-named-blocks-with-nothing-to-judge.md): A fallback named blocks with nothing to judge.
+- [a-fast-backlog-hid-a-hot-channel.md](bugs/a-fast-backlog-hid-a-hot-channel.md): A fast backlog hid a hot channel.
+- [a-feeder-was-replaced-by-itself.md](bugs/a-feeder-was-replaced-by-itself.md): At a fill's end, a feeder was replaced by itself.
+- [a-fill-started-with-an-unplayable-signal-file.md](bugs/a-fill-started-with-an-unplayable-signal-file.md): A fill started with a signal file that no board could play.
+- [a-full-buffer-refused-the-next-fill.md](bugs/a-full-buffer-refused-the-next-fill.md): A full buffer refused the next fill.
+- [a-hung-mount-held-up-a-loss.md](bugs/a-hung-mount-held-up-a-loss.md): A hung mount held up the report of a loss.
+- [a-lagging-stage-two-misled-the-contents-alarms.md](bugs/a-lagging-stage-two-misled-the-contents-alarms.md): A lagging stage two misled the alarms of contents.
+- [a-large-release-seemed-never-to-be-set-up.md](bugs/a-large-release-seemed-never-to-be-set-up.md): A release of 1 GiB seemed never to be set up.
+- [a-late-run-divided-a-blocks-counts.md](bugs/a-late-run-divided-a-blocks-counts.md): A late run divided a block's counts.
+- [a-left-backlog-flipped-a-menu-back.md](bugs/a-left-backlog-flipped-a-menu-back.md): A backlog that was left for later flipped a menu back.
+- [a-loss-while-control-was-away-named-no-board.md](bugs/a-loss-while-control-was-away-named-no-board.md): A loss while control was away named no board.
+- [a-move-raised-a-false-histogram-alarm.md](bugs/a-move-raised-a-false-histogram-alarm.md): A move raised a false `histogram_changed`.
+- [a-new-leader-dropped-an-edited-forms-counts.md](bugs/a-new-leader-dropped-an-edited-forms-counts.md): A new leader dropped the counts of an edited form.
+- [a-readout-with-first-boards-went-unnamed.md](bugs/a-readout-with-first-boards-went-unnamed.md): A readout with first boards went unnamed.
+- [a-refill-depended-on-one-source.md](bugs/a-refill-depended-on-one-source.md): A refill depended on one source.
+- [a-release-that-did-not-fit-was-accepted.md](bugs/a-release-that-did-not-fit-was-accepted.md): A release that did not fit in memory was accepted.
+- [a-revoked-user-read-the-trends-history.md](bugs/a-revoked-user-read-the-trends-history.md): A revoked user read the history through the trends.
+- [a-shown-menu-lacked-a-histograms-constants.md](bugs/a-shown-menu-lacked-a-histograms-constants.md): `menu show` lacked the constants of an edited histogram.
+- [a-stale-ledger-misplaced-counts.md](bugs/a-stale-ledger-misplaced-counts.md): A stale ledger put counts into the run before.
+- [a-stop-took-a-loss-out-of-the-banner.md](bugs/a-stop-took-a-loss-out-of-the-banner.md): A stop took a loss out of the banner.
+- [a-successor-left-builders-idle.md](bugs/a-successor-left-builders-idle.md): A successor left builders idle, and hedged its own large slices.
+- [an-only-readouts-backlog-was-lost-to-a-spare.md](bugs/an-only-readouts-backlog-was-lost-to-a-spare.md): A spare cost a site's only readout the backlog of an ended fill.
+- [an-unmatched-reference-is-ignored.md](bugs/an-unmatched-reference-is-ignored.md): A reference that does not match is ignored.
+- [clumps-and-short-runs-mislead-the-contents-alarm.md](bugs/clumps-and-short-runs-mislead-the-contents-alarm.md): Clumps and short runs mislead the alarm of contents.
+- [earlier-runs-were-checked-only-for-their-blocks.md](bugs/earlier-runs-were-checked-only-for-their-blocks.md): Earlier runs were checked only for their blocks' files.
+- [large-summaries-took-gigabytes.md](bugs/large-summaries-took-gigabytes.md): An export of large summaries took gigabytes.
+- [narrow-farm-ports-got-large-slices.md](bugs/narrow-farm-ports-got-large-slices.md): Narrow farm ports got large slices.
+- [payloads-stay-in-controls-memory.md](bugs/payloads-stay-in-controls-memory.md): Payloads stay in control's memory.
+- [the-history-followed-a-clock-that-was-set-back.md](bugs/the-history-followed-a-clock-that-was-set-back.md): The history followed a clock that was set back.
+- [the-history-misplaced-a-late-menu.md](bugs/the-history-misplaced-a-late-menu.md): The history said that a menu began in a block that the old one decided.
+- [the-upgrade-did-not-store-a-returned-stop.md](bugs/the-upgrade-did-not-store-a-returned-stop.md): A stop that had returned before `upgrade finish` was forgotten by the next leader.
+- [two-commands-answered-too-early.md](bugs/two-commands-answered-too-early.md): Two commands answered too early.

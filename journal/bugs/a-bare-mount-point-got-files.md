@@ -11,3 +11,5 @@
 **Tests.** `TestABareMountPointGetsNoFolderAndNoNote` and `TestACommandRestoresNothingIntoABareMountPoint`. `TestAMoverWritesNothingToABareMountPoint` now forbids the empty folder too.
 
 **Cost.** A command is refused at a path of the policy's that leads to other storage on its machine. Replaced storage needs `transfer trust URL` before a command can fill it, as it does for a mover.
+
+**What its tester found.** `transfer trust URL` accepts only storage that a mover has seen. So while no mover runs, a command can no longer fill a replaced folder of the policy's. That is open (`TestOpenBugReplacedStorageCannotBeTrustedWhileNoMoverRuns`). The fix stays, since a run that goes into a bare mount point is worse than a refusal.

@@ -4,10 +4,10 @@
 
 **Cause.** The leader told the farm where the runs begin, and that this was final, although its ledger lacked the second run.
 
-**Fix.** It tells that only once the stores have confirmed that no later ledger exists, or have been silent for 3 s, and never from a ledger that is known to be stale. The farm keeps its counts until then. The tester's script then found no entry in another run.
+**Fix.** It tells that only once the stores have confirmed that no later ledger exists, or have been silent for some seconds, and never from a ledger that is known to be stale. The farm keeps its counts until then. The tester's script then found no entry in another run.
 
 **What failed.** At first it waited for the stores without limit. With a dead store in each of two racks the beam goes on, so the fix's tester saw the histograms freeze for 37 s, and farm nodes that stopped meanwhile lost their counts. So an old disk beside silent stores in two racks can still misplace counts.
 
 **Test.** `TestCountsWaitForALedgerThatIsKnownToBeCurrent`.
 
-**Cost.** After an election, counts can arrive one report later.
+**Cost.** After an election, counts can arrive one report later. If stores in two racks are silent then, that is several seconds, and a farm node that stops meanwhile loses its waiting counts, as it does while control is down. The tester's script, which stops the farm 7 s after control's start, still lost 801 of 2,323 entries.

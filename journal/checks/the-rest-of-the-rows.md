@@ -1,0 +1,1 @@
+# Tests of the last fixes, and the last check
