@@ -50,7 +50,7 @@ func (m *Monitor) CheckBacklog(growth []changes.Growth, now time.Time) {
 	m.looking.Lock()
 	defer m.looking.Unlock()
 	before := m.standingChanges(taking)
-	if record := m.backlogChanges.Check(growth, &m.changes, at.Run, now); record != nil {
+	if record := m.backlogChanges.Check(growth, &m.changes, at, now); record != nil {
 		m.keepBacklogChanges(record)
 		m.noteNewChanges(before, m.backlogChanges.Findings())
 	}

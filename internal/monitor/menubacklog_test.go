@@ -13,10 +13,12 @@ import (
 type judgingRig struct {
 	*rig
 	sums map[ids.Run]model.Histogram
+	// beside returns further counts for each second, if it is set.
+	beside func() []changes.Growth
 }
 
 func newJudgingRig(t *testing.T) *judgingRig {
-	return &judgingRig{newRig(t), map[ids.Run]model.Histogram{}}
+	return &judgingRig{rig: newRig(t), sums: map[ids.Run]model.Histogram{}}
 }
 
 func (r *judgingRig) sum(run ids.Run) model.Histogram {
@@ -30,6 +32,9 @@ func (r *judgingRig) sum(run ids.Run) model.Histogram {
 func (r *judgingRig) judge(seconds int, menu string, peak int) (raised bool) {
 	r.pass(seconds, func() {
 		var growth []changes.Growth
+		if r.beside != nil {
+			growth = r.beside()
+		}
 		if run := r.run().Number; peak > 0 {
 			sum := r.sum(run)
 			g := massGrowth(run, sum.Events/100, sum.Events/100+1, peak)
@@ -109,6 +114,49 @@ func TestAChangeInABacklogThatIsCalledUsualIsUsualForTheBeamToo(t *testing.T) {
 	r.nextRun()
 	r.judge(2, "v", 0)
 	if r.judge(60, "v", 2) {
+		t.Fatal("a change that was meant is still named")
+	}
+	if !r.judge(20, "v", 1) {
+		t.Error("the new counts have not become usual")
+	}
+}
+
+func TestTheRestOfARunDoesNotUndoAChangeThatWasCalledUsual(t *testing.T) {
+	for rest := range uint64(40) {
+		for _, idle := range []int{0, 2, 10} { // seconds until the next run has counts
+			r := newJudgingRig(t)
+			if r.judge(30, "v", 1) || !r.judge(20, "v", 2) {
+				t.Fatalf("the history has %+v", r.records(histogramChanged))
+			}
+			r.Acknowledge("", histogramChanged, "ada", true, true, r.now)
+			block := uint64(50)
+			r.beside = func() []changes.Growth {
+				g := massGrowth(1, block, block+1, 2)
+				if g.Menu, block = "v", block+1; block > 50+rest {
+					return nil
+				}
+				return []changes.Growth{g}
+			}
+			r.nextRun()
+			r.lookNow()
+			if r.judge(idle, "v", 0); r.judge(60, "v", 2) {
+				t.Fatalf("with %d blocks left and %d idle seconds, a change that was meant is still named", rest, idle)
+			}
+			if !r.judge(20, "v", 1) {
+				t.Fatalf("with %d blocks left and %d idle seconds, the new counts have not become usual", rest, idle)
+			}
+		}
+	}
+}
+
+func TestAChangeUnderAMovedMenuThatIsCalledUsualIsUsualInTheNextRun(t *testing.T) {
+	r := newJudgingRig(t)
+	if r.judge(30, "v", 1) || r.judge(30, "moved", 1) || !r.judge(20, "moved", 2) {
+		t.Fatalf("the history has %+v", r.records(histogramChanged))
+	}
+	r.Acknowledge("", histogramChanged, "ada", true, true, r.now)
+	r.nextRun()
+	if r.lookNow(); r.judge(60, "v", 2) {
 		t.Fatal("a change that was meant is still named")
 	}
 	if !r.judge(20, "v", 1) {

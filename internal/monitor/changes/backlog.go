@@ -32,8 +32,9 @@ type Growth struct {
 	BlockLength time.Duration
 	// Pieces has the same counts, as the nodes have divided them by block. It may be empty.
 	Pieces []Piece
-	// Masked has the boards that were masked at any time in the run, and maskedThen those that were in these blocks.
-	Masked, maskedThen parcel.Set
+	// Masked has the boards that were masked at any time in the run, and excusedThen those that were masked or stuck in
+	// these blocks.
+	Masked, excusedThen parcel.Set
 }
 
 // Describe fills in what only the ledger knows of the growth's run.
@@ -45,7 +46,7 @@ func (g *Growth) Describe(run model.RunInfo) {
 	for i, mask := range run.Masks {
 		g.Masked = g.Masked.Union(mask.Boards)
 		if mask.GivenNs < to && (i+1 == len(run.Masks) || from < run.Masks[i+1].GivenNs+int64(unmaskLag)) {
-			g.maskedThen = g.maskedThen.Union(mask.Boards)
+			g.excusedThen = g.excusedThen.Union(mask.Boards)
 		}
 	}
 }
@@ -57,6 +58,9 @@ type Backlog struct {
 	BacklogRecord
 	menus     []*menuTracks // the most recently used is last
 	stretches map[stretchKey]*stretch
+	// beam is as in the latest Check.
+	beam    Moment
+	excuses excuses
 
 	checked, stored time.Time
 	unsaved         bool
@@ -103,9 +107,10 @@ type stretch struct {
 	found   map[int]*Finding
 }
 
-// Check takes the counts that have arrived since the last call. taking is the run that is taking beam, or 0. The counts that
-// live follows there are left to it, and it is only told their blocks, unless they are of another menu. Check returns a record if one is due to be stored.
-func (b *Backlog) Check(growth []Growth, live *Watcher, taking ids.Run, now time.Time) *BacklogRecord {
+// Check takes the counts that have arrived since the last call. beam is the zero Moment unless a run is taking beam.
+// The counts that live follows there are left to it, and it is only told their blocks, unless they are of another menu.
+// Check returns a record if one is due to be stored.
+func (b *Backlog) Check(growth []Growth, live *Watcher, beam Moment, now time.Time) *BacklogRecord {
 	before := b.Findings()
 	if live.Source != b.Source && live.Source != 0 { // it is 0 until live has seen beam
 		if b.Source != 0 {
@@ -113,10 +118,14 @@ func (b *Backlog) Check(growth []Growth, live *Watcher, taking ids.Run, now time
 		}
 		b.Source, b.Tracks, b.menus, b.stretches, b.unsaved = live.Source, nil, nil, nil, true
 	}
+	b.beam = beam
+	b.excuses.note(beam)
+	b.takeOverMeant(live)
 	for _, g := range growth {
+		g.excusedThen = g.excusedThen.Union(b.excuses.in(g.Run, g.Blocks))
 		key := stretchKey{g.Run, g.Menu, g.Spec.ID()}
 		t := live.tracks[key.id]
-		followed := g.Run == taking && g.Run == live.Run && t != nil
+		followed := g.Run == beam.Run && g.Run == live.Run && t != nil
 		switch {
 		case followed && !t.takes(g.Menu):
 			t.setAside(g.Histogram)
@@ -190,12 +199,13 @@ func (b *Backlog) trackFor(key stretchKey, spec histogram.Spec, live *Watcher) *
 		*t = *newTrack(spec, other.record())
 		t.judged, t.Found = other.judged, nil
 	}
+	liveIsNext := key.run == b.beam.Run && key.run != live.Run && live.tracks[key.id] != nil // so a meant change waits for it
 	b.Found = slices.DeleteFunc(b.Found, func(f lateFinding) bool {
 		meant := f.Finding.Meant && f.ID == key.id && f.Run < key.run
 		if meant {
 			t.forget(f.Row)
 		}
-		return meant
+		return meant && !liveIsNext
 	})
 	return t
 }
@@ -204,7 +214,7 @@ func (b *Backlog) trackFor(key stretchKey, spec histogram.Spec, live *Watcher) *
 // window of a run or menu, since the two may be at different luminosities while both are at work.
 func (b *Backlog) lend(live *Watcher) {
 	for id, t := range live.tracks {
-		if !t.unjudged || len(t.Found) > 0 {
+		if !t.unjudged || t.renewed || len(t.Found) > 0 {
 			continue
 		}
 		record, judged := b.Tracks[id], time.Time{}
@@ -235,25 +245,53 @@ func (b *Backlog) handOnMeant(live *Watcher, now time.Time) {
 			return false
 		}
 		t.forget(f.Row)
-		t.judged, live.unsaved, b.unsaved = now, true, true
-		for key, s := range b.stretches { // which may go on draining
-			if key.id == f.ID && s.found[f.Row] != nil {
-				s.track.forget(f.Row)
-				delete(s.found, f.Row)
-				for i := range s.windows {
-					delete(s.windows[i].streaks, f.Row)
-				}
-			}
-		}
+		t.judged, t.renewed, live.unsaved = now, true, true
+		b.forget(f.ID, f.Row)
 		return true
 	})
+}
+
+// takeOverMeant takes as usual the changes that live has just taken so, since the rest of their run may still be draining.
+func (b *Backlog) takeOverMeant(live *Watcher) {
+	for id, t := range live.tracks {
+		for _, row := range t.meant {
+			b.forget(id, row)
+			b.Found = slices.DeleteFunc(b.Found, func(f lateFinding) bool { return f.ID == id && f.Row == row })
+		}
+		t.meant = nil
+	}
+}
+
+// forget makes a histogram's row learn afresh, in every menu and stretch.
+func (b *Backlog) forget(id histogram.ID, row int) {
+	for _, of := range b.menus {
+		if t := of.tracks[id]; t != nil {
+			t.forget(row)
+		}
+	}
+	for key, s := range b.stretches {
+		if key.id == id {
+			s.track.forget(row) // its menu may no longer be among those
+			delete(s.found, row)
+			for i := range s.windows {
+				delete(s.windows[i].streaks, row)
+			}
+		}
+	}
+	b.unsaved = true
 }
 
 // advance judges a stretch's windows that are full, and lists the changes that they show.
 func (b *Backlog) advance(key stretchKey, now time.Time) {
 	s := b.stretches[key]
 	t, judged := s.track, s.windows[0].events
-	at := Moment{Time: now, Place: Place{key.run, s.Blocks.Span().End}, Excused: s.Masked}
+	at := Moment{Time: now, Place: Place{key.run, s.Blocks.Span().End}, Excused: s.excusedThen.Union(s.Masked)}
+	if key.run == b.beam.Run { // which may go on for hours after a mask is lifted, so its boards are excused as by a Watcher
+		at.Excused = s.excusedThen.Union(b.beam.Excused)
+		b.Found = slices.DeleteFunc(b.Found, func(f lateFinding) bool {
+			return f.ID == key.id && f.Finding.Since.Run == key.run && f.Finding.Board >= 0 && b.beam.Excused.Has(f.Finding.Board)
+		})
+	}
 	at.blocks, at.blockLength = s.Blocks.Len(), s.BlockLength
 	t.windows, t.Found = s.windows, s.found
 	b.unsaved = t.advance(s.Histogram, at) || b.unsaved

@@ -154,12 +154,15 @@ func (t *track) follow(h model.Histogram, at Moment, newRun, newFill bool) {
 	for row, found := range t.Found {
 		switch {
 		case newRun && found.Meant:
-			meant = append(meant, t.board(row))
+			meant, t.meant = append(meant, t.board(row)), append(t.meant, row)
 			t.forget(row)
 			t.clear(row)
 		case newFill: // it may have been repaired meanwhile
 			t.clear(row)
 		}
+	}
+	if newRun {
+		t.renewed = meant != nil
 	}
 	if meant != nil {
 		t.setApart(meant)

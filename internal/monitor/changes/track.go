@@ -34,6 +34,10 @@ type track struct {
 	judged  time.Time // when a window was last full, or a change was taken as usual
 	// unjudged means that no window has been full since the restart. referred means that the histogram has a reference.
 	unjudged, referred bool
+	// renewed means that this run has taken a change as usual, which no backlog's counts may undo. meant has the rows of
+	// such changes, until the [Backlog] has taken them as usual too.
+	renewed bool
+	meant   []int
 	// blocks are those of the run that is taking beam from which stage two has given counts, since the windows were restarted.
 	blocks      ids.Set
 	blockLength time.Duration
@@ -149,13 +153,13 @@ func (t *track) restart(cells []uint64, events uint64, at Moment) {
 func (t *track) takes(menu string) bool { return menu == t.Menu || t.referred || len(t.Found) > 0 }
 
 // expect takes note of counts that the run is about to gain in stage two. That may be far behind the beam, so they have
-// their own blocks and masks.
+// their own blocks and excused boards.
 func (t *track) expect(g Growth) {
 	t.blocks.AddSet(g.Blocks)
 	t.windows[0].keepPieces(g)
 	for i := range t.windows {
 		w, first := &t.windows[i], g.Blocks.Span().First
-		w.start.Block, w.before.Block, w.excused = min(w.start.Block, first), min(w.before.Block, first), w.excused.Union(g.maskedThen)
+		w.start.Block, w.before.Block, w.excused = min(w.start.Block, first), min(w.before.Block, first), w.excused.Union(g.excusedThen)
 	}
 }
 
