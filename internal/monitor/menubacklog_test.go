@@ -163,3 +163,27 @@ func TestAChangeUnderAMovedMenuThatIsCalledUsualIsUsualInTheNextRun(t *testing.T
 		t.Error("the new counts have not become usual")
 	}
 }
+
+func TestANewLeaderDoesNotLearnAFaultThatBeganInItsAbsence(t *testing.T) {
+	for _, betweenRuns := range []bool{false, true} {
+		r := newJudgingRig(t)
+		r.judge(70, "v", 1)
+		r.run().Ended = betweenRuns
+		r.lookNow()
+		r.elect()
+		r.lookNow()
+		waiting := massGrowth(1, 70, 76, 2)
+		waiting.Menu = "v"
+		r.CheckBacklog([]changes.Growth{waiting}, r.now)
+		if betweenRuns {
+			r.nextRun()
+			r.lookNow()
+		}
+		if r.judge(2, "v", 0); !r.judge(20, "v", 2) {
+			t.Errorf("between runs: %v, the fault raises nothing", betweenRuns)
+		}
+		if r.judge(20, "v", 1) {
+			t.Errorf("between runs: %v, the alarm is raised after the repair", betweenRuns)
+		}
+	}
+}

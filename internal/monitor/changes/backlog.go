@@ -134,6 +134,8 @@ func (b *Backlog) Check(growth []Growth, live *Watcher, beam Moment, now time.Ti
 			if t.blockLength = g.BlockLength; g.Spec.Stage == 2 && len(g.Blocks) > 0 {
 				t.expect(g)
 			}
+		case g.Run == beam.Run && g.Run == live.Run && g.Reference == nil && live.Tracks[key.id].isOf(g.Menu):
+			// These counts have waited for a new leader, whose live is about to resume the run.
 		case g.Run >= b.SourceSince || g.Reference != nil:
 			b.grow(key, g, live, now)
 		}
@@ -192,6 +194,10 @@ func (b *Backlog) trackFor(key stretchKey, spec histogram.Spec, live *Watcher) *
 		if record.Menu != key.menu {
 			record = trackRecord{Menu: key.menu}
 		}
+		if stored := live.Tracks[key.id]; !record.isOf(key.menu) && stored.isOf(key.menu) { // a new leader's live has seen no beam yet
+			record = stored
+			record.Found = nil
+		}
 		t = newTrack(spec, record)
 		of.tracks[key.id] = t
 	}
@@ -214,7 +220,7 @@ func (b *Backlog) trackFor(key stretchKey, spec histogram.Spec, live *Watcher) *
 // window of a run or menu, since the two may be at different luminosities while both are at work.
 func (b *Backlog) lend(live *Watcher) {
 	for id, t := range live.tracks {
-		if !t.unjudged || t.renewed || len(t.Found) > 0 {
+		if !t.unjudged || t.settled || len(t.Found) > 0 {
 			continue
 		}
 		record, judged := b.Tracks[id], time.Time{}
@@ -225,7 +231,7 @@ func (b *Backlog) lend(live *Watcher) {
 		if other != nil {
 			record, judged = other.trackRecord, other.judged
 		}
-		if record.Menu != t.Menu || record.Windows == 0 || !judged.After(t.judged) && (t.Windows > 0 || !t.judged.IsZero()) {
+		if !record.isOf(t.Menu) || !judged.After(t.judged) && (t.Windows > 0 || !t.judged.IsZero()) {
 			continue
 		}
 		if other != nil {
@@ -245,7 +251,7 @@ func (b *Backlog) handOnMeant(live *Watcher, now time.Time) {
 			return false
 		}
 		t.forget(f.Row)
-		t.judged, t.renewed, live.unsaved = now, true, true
+		t.judged, t.settled, live.unsaved = now, true, true
 		b.forget(f.ID, f.Row)
 		return true
 	})

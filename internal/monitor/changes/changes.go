@@ -162,7 +162,9 @@ func (t *track) follow(h model.Histogram, at Moment, newRun, newFill bool) {
 		}
 	}
 	if newRun {
-		t.renewed = meant != nil
+		t.settled = meant != nil
+	} else if t.windows[0].streaks == nil {
+		t.settled = t.isOf(at.Menu)
 	}
 	if meant != nil {
 		t.setApart(meant)

@@ -34,10 +34,11 @@ type track struct {
 	judged  time.Time // when a window was last full, or a change was taken as usual
 	// unjudged means that no window has been full since the restart. referred means that the histogram has a reference.
 	unjudged, referred bool
-	// renewed means that this run has taken a change as usual, which no backlog's counts may undo. meant has the rows of
-	// such changes, until the [Backlog] has taken them as usual too.
-	renewed bool
-	meant   []int
+	// settled means that no backlog's usual counts may replace these in this run, because it has taken a change as usual,
+	// or because an earlier leader has begun it.
+	settled bool
+	// meant has the rows whose changes were taken as usual, until the [Backlog] has taken them so too.
+	meant []int
 	// blocks are those of the run that is taking beam from which stage two has given counts, since the windows were restarted.
 	blocks      ids.Set
 	blockLength time.Duration
@@ -60,6 +61,9 @@ type trackRecord struct {
 	// Found is by row.
 	Found map[int]*Finding `json:"found,omitempty"`
 }
+
+// isOf reports whether the record has usual counts under a menu.
+func (r trackRecord) isOf(menu string) bool { return r.Menu == menu && r.Windows > 0 }
 
 // window is the period whose counts are being gathered.
 type window struct {
