@@ -65,4 +65,4 @@ So a holder that reboots again costs the beam of that wait, unless the feeder ca
 
 ## What is left
 
-The backlog of a fill that has ended [came later](bugs/a-spare-lost-an-ended-fills-backlog.md). A place remembers one former holder, so a second one with a backlog displaces the first. A holder that is only cut off [is now asked too](bugs/a-cut-off-holders-spill-was-not-fetched.md).
+The backlog of a fill that has ended [came later](bugs/a-spare-lost-an-ended-fills-backlog.md). A place remembers one former holder, so a second one with a backlog displaces the first. A holder that is only cut off [is now asked too](bugs/a-cut-off-holders-spill-was-not-fetched.md), and [for as long as it kept the feeder](bugs/a-cut-off-holder-that-kept-its-feeder-lost-its-spill.md).

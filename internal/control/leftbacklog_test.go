@@ -87,6 +87,69 @@ func TestAHolderThatMayOnlyBeCutOffIsAskedForWhatItHasSpilledSince(t *testing.T)
 	})
 }
 
+// cutOff has a fed holder with no spill fall silent beside another machine. It reports whether that is told to ask the holder.
+func (d *door) cutOff(t *testing.T, holder, next *nodeapi.Heartbeat) (asked bool) {
+	holder.Backlog, holder.Fed, next.Fed = 100*time.Millisecond, true, false
+	d.knock(2*time.Second, holder, next)
+	if next.Fed = true; d.missWith(next, 0) != next.Node.Host {
+		t.Errorf("the place has not moved to %s", next.Node.Host)
+	}
+	left := d.lg.Orders().LeftBacklogFor(next.Node)
+	return left != nil && left.At.SameAddress(holder.Node)
+}
+
+func TestEachHolderThatIsCutOffInAFillIsAskedWhenThePlaceGoesBackAndForth(t *testing.T) {
+	inFill(t, func(d *door, holder, next *nodeapi.Heartbeat) {
+		for cut := range 3 {
+			if !d.cutOff(t, holder, next) {
+				t.Errorf("after %d earlier cuts, the orders have %+v", cut, d.lg.Orders().LeftBacklogs)
+			}
+			holder, next = next, holder
+		}
+	})
+}
+
+func TestABacklogThatIsGivenUpMakesWayForThatOfAHolderWhichIsCutOff(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		second := *spare
+		second.Node.Host = "second"
+		d.cutOff(t, old, spare)
+		if err := d.lg.MoveReadout("op", spare.Node, d.now); err != nil || !d.cutOff(t, spare, &second) {
+			t.Errorf("the move returned %v, and the orders have %+v", err, d.lg.Orders().LeftBacklogs)
+		}
+	})
+}
+
+func TestOpenBugASecondSpareDoesNotAskAHolderThatIsCutOff(t *testing.T) {
+	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+		second := *spare
+		second.Node.Host = "second"
+		d.cutOff(t, old, spare)
+		openbug.Expect(t, !d.cutOff(t, spare, &second), "a place remembers only one former holder with a backlog")
+	})
+}
+
+func TestABacklogThatWaitsForAnotherReadoutsMachineHoldsUpNoMove(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		for _, waits := range []float64{0, 1} {
+			inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+				neighbour := &nodeapi.Heartbeat{Node: d.site.Nodes[1], Loads: []model.Load{{}}} // it also speaks for the dispatcher
+				neighbour.Metrics.Gauges = map[string]float64{"backlog_elsewhere": waits, "dispatching": 1, telemetry.Labelled("readout_awaited", "readout-0"): 1}
+				old.Backlog, old.Fed, spare.Spare = time.Hour, true, !running // one that stands by follows only a silent holder
+				d.knock(2*time.Second, neighbour, old, spare)
+				callers := []*nodeapi.Heartbeat{neighbour, spare}
+				if old.Fed = false; running {
+					callers = append(callers, old)
+				}
+				moved := d.knock(2*time.Second, callers...) == "spare"
+				if left := d.lg.Orders().LeftBacklogFor(spare.Node); moved != (waits > 0) || moved && left == nil {
+					t.Errorf("with backlog_elsewhere at %v, the place has left a holder that runs (%v): %v, with %+v", waits, running, moved, left)
+				}
+			})
+		}
+	}
+}
+
 func TestANewLeaderThatHearsNoReadoutTakesTheHolderToHaveABacklog(t *testing.T) {
 	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
 		spare.Refused = true

@@ -72,7 +72,7 @@ func (l *leader) placeReadout(lg *ledger.Ledger, beat *nodeapi.Heartbeat, now ti
 	}
 	if err == nil {
 		if !byPerson {
-			l.noteLeftBacklog(lg, m.Place.At(m.Node), now)
+			l.noteLeftBacklog(lg, m.Place.At(m.Node), beat.Node, now)
 		}
 		if stoodBy && !claim.Fed || m.Place.BeginsTrial(claim) {
 			lg.LendPlace(beat.Node, now)
@@ -214,10 +214,17 @@ const longestWaitForBacklog = 10 * time.Second
 // the place until its backlog is short, so that no fill needs both machines for long. That does not hold for one on trial, which
 // would lose the beam meanwhile. A silent holder may be restarting, and
 // only it can read what its boards write meanwhile. So it is waited for as long as its backlog is, up to longestWaitForBacklog.
+// Neither wait applies while events wait for another readout's former holder, since even a few of those make every backlog seem long.
+// A running holder still keeps the place for a fill that has ended, which a machine that has part of that fill would not fetch.
 func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, now time.Time) error {
 	holder, buffer := l.roster.pulses([]ledger.Member{{Node: at}})[0], l.site.ReadoutBuffer
+	heldUp := !byPerson && canLeaveBacklog(lg) && l.roster.anotherAwaitsFormerHolder(at, now)
 	if l.roster.Late(holder, now) {
-		if byPerson || now.Sub(cmp.Or(holder.At, l.roster.Began)) >= l.roster.LateAfter+l.waitForBacklog(lg, holder) {
+		wait := l.waitForBacklog(lg, holder)
+		if heldUp && holder.Heartbeat != nil {
+			wait = min(wait, 0)
+		}
+		if byPerson || now.Sub(cmp.Or(holder.At, l.roster.Began)) >= l.roster.LateAfter+wait {
 			return nil
 		}
 		return fmt.Errorf("%s at %s may have a backlog in its spill, and may be restarting; if it will not be back, give `kestrel node move`", at.Name(), at.DataAddr())
@@ -225,7 +232,7 @@ func (l *leader) checkLeaving(lg *ledger.Ledger, at site.Node, byPerson bool, no
 	switch {
 	case holder.Heartbeat == nil, holder.Opening, byPerson && (len(lg.Orders().Open) > 0 || len(holder.Leftovers) > 0):
 		return fmt.Errorf("%s is running at %s, and may hold events; stop it there, or wait until the fill has ended", at.Name(), at.DataAddr())
-	case holder.Backlog > buffer/2 && (byPerson || !onTrial(lg, at) || !canLeaveBacklog(lg)):
+	case holder.Backlog > buffer/2 && (!heldUp || len(holder.Leftovers) > 0) && (byPerson || !onTrial(lg, at) || !canLeaveBacklog(lg)):
 		return fmt.Errorf("%s at %s may have the only copy of its backlog; keep it running and fed until that is built", at.Name(), at.DataAddr())
 	}
 	return nil
@@ -244,12 +251,12 @@ func canLeaveBacklog(lg *ledger.Ledger) bool {
 
 // noteLeftBacklog records the backlog of a holder that is losing its place, if that may have the only copy of some events.
 // A holder that has died has lost its memory, and spills only what is older than half of readout_buffer.
-func (l *leader) noteLeftBacklog(lg *ledger.Ledger, at site.Node, now time.Time) {
+func (l *leader) noteLeftBacklog(lg *ledger.Ledger, at, to site.Node, now time.Time) {
 	holder := l.roster.pulses([]ledger.Member{{Node: at}})[0]
 	backlog, known := l.roster.backlogOf(holder)
 	has := !known || backlog > 0
 	if l.roster.Late(holder, now) {
-		has = l.site.SpillBytes > 0 && (!known || backlog > l.site.ReadoutBuffer/2 || l.mayHaveSpilledSince(lg, at, now))
+		has = l.site.SpillBytes > 0 && (!known || backlog > l.site.ReadoutBuffer/2 || l.mayHaveSpilledSince(lg, at, to, now))
 	}
 	if has && canLeaveBacklog(lg) {
 		lg.LeaveBacklog(at, now)
@@ -258,11 +265,14 @@ func (l *leader) noteLeftBacklog(lg *ledger.Ledger, at site.Node, now time.Time)
 
 // mayHaveSpilledSince reports whether a silent holder may only be cut off, and have taken beam since its last heartbeat. That
 // doubt is not enough for a borrower, which has had no fragment, or to displace an earlier holder's backlog from the record.
-func (l *leader) mayHaveSpilledSince(lg *ledger.Ledger, at site.Node, now time.Time) bool {
+// Nothing is displaced if that backlog is given up, or if the place goes to the machine that has it.
+func (l *leader) mayHaveSpilledSince(lg *ledger.Ledger, at, to site.Node, now time.Time) bool {
 	m, _ := lg.Member(at.Name())
 	orders := lg.Orders()
+	earlier := orders.LeftBacklogFor(at)
+	displaces := earlier != nil && !earlier.GivenUp && !earlier.At.SameAddress(to)
 	return len(orders.Open) > 0 && !model.AllMasked(m.Node, orders.Masked) && m.Standing == model.Present &&
-		m.Place.BorrowedAt.IsZero() && orders.LeftBacklogFor(at) == nil && !l.roster.wordOn(at, now).halted
+		m.Place.BorrowedAt.IsZero() && !displaces && !l.roster.wordOn(at, now).halted
 }
 
 // waitForBacklog returns how much longer a late holder is waited for. If this leader has never heard it, the other readouts
@@ -282,6 +292,18 @@ func (r *roster) backlogOf(readout health.Pulse) (backlog time.Duration, known b
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.firstBacklog, r.firstBacklogKnown
+}
+
+// anotherAwaitsFormerHolder reports whether some other readout says that events wait for the machine that last had its place.
+func (r *roster) anotherAwaitsFormerHolder(readout site.Node, now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for name, p := range r.nodes {
+		if name != readout.Name() && !r.Late(p, now) && p.Metrics.Gauges["backlog_elsewhere"] > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // claimants lists the wanted processes that are calling, and that control has turned down.

@@ -143,9 +143,13 @@ func (f *formerHolder) watch(ctx context.Context) {
 	probe := &formerLink{formerHolder: f, probes: true}
 	for f.news.Await(ctx) {
 		left, heard := f.left(), time.Now()
-		for ; sameBacklog(left, f.left()) && f.needs(left); f.awaited.SetFlag(f.anyElsewhere(left)) {
+		for ; sameBacklog(left, f.left()); f.awaited.SetFlag(f.anyElsewhere(left)) {
 			limit := cmp.Or(f.Site.WriteOffAfter, site.DefaultWriteOffAfter)
-			if err := probe.ask(ctx, left, wire.Grant{}); err == nil || f.relayedWithin(callTimeout) { // a probe waits behind the pieces
+			if !f.needs(left) { // for now, since later marks may show that more is lacking
+				probe.close()
+				heard = time.Now()
+				f.answering.Store(nil)
+			} else if err := probe.ask(ctx, left, wire.Grant{}); err == nil || f.relayedWithin(callTimeout) { // a probe waits behind the pieces
 				heard = time.Now()
 				f.answering.Store(left)
 			} else if f.answering.Store(nil); limit > 0 && time.Since(heard) >= limit && !sameBacklog(f.writtenOff.Swap(left), left) {

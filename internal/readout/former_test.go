@@ -54,10 +54,16 @@ func (h *handover) must(err error) {
 	}
 }
 
-// bufferWith has marked the IDs below end. Each event of r has a record of 8 bytes, which all repeat its ID.
-func (h *handover) bufferWith(r ids.Range, end uint64) *buffer.Buffer {
+// emptyBuffer has blocks of an hour, and only its first mark.
+func (h *handover) emptyBuffer() *buffer.Buffer {
 	buf, err := buffer.Open(buffer.Config{Disk: disktest.New(), Fill: 1, Start: time.Now(), Block: time.Hour, Depth: time.Hour})
 	h.must(err)
+	h.must(buf.Mark(0, 0, nil, nil))
+	return buf
+}
+
+// records gives each event of r a record of 8 bytes, which all repeat its ID. It closes buf at the test's end.
+func (h *handover) records(buf *buffer.Buffer, r ids.Range) []*eventindex.Batch {
 	memory, err := ring.Private(1 << 20)
 	h.must(err)
 	h.Cleanup(func() { _, _ = buf.Close(), memory.Close() })
@@ -67,8 +73,13 @@ func (h *handover) bufferWith(r ids.Range, end uint64) *buffer.Buffer {
 		copy(part.Data[8*i:], bytes.Repeat([]byte{byte(r.First + i)}, 8))
 		part.Offsets = append(part.Offsets, uint32(8*i+8))
 	}
-	h.must(buf.Mark(0, 0, nil, nil))
-	h.must(buf.Mark(1, end, []*eventindex.Batch{eventindex.NewBatch(r, 0, 0, part)}, nil))
+	return []*eventindex.Batch{eventindex.NewBatch(r, 0, 0, part)}
+}
+
+// bufferWith has marked the IDs below end, and has the records of r.
+func (h *handover) bufferWith(r ids.Range, end uint64) *buffer.Buffer {
+	buf := h.emptyBuffer()
+	h.must(buf.Mark(1, end, h.records(buf, r), nil))
 	return buf
 }
 
@@ -171,6 +182,36 @@ func TestAHolderWhoseFeederGuessedTheFillsStartLacksWhatCameBefore(t *testing.T)
 	if lost := own.LostIn(1, everyID); !slices.Equal(lost, ids.Of(ids.Range{First: 10, End: 60})) {
 		t.Errorf("it would ask the former holder for %v", lost)
 	}
+}
+
+func TestAHolderAsksForAllThatCameBeforeItsFeederDid(t *testing.T) {
+	h := &handover{T: t}
+	for _, blocks := range []uint64{1, 2} {
+		own := h.emptyBuffer()
+		h.must(own.Mark(int64(time.Hour), 20, nil, nil))
+		h.must(own.Mark(int64(2*time.Hour), 40, nil, nil))
+		h.must(own.Mark(int64(3*time.Hour), 70, h.records(own, ids.Range{First: 60, End: 70}), nil))
+		h.must(own.Mark(int64(4*time.Hour), 90, nil, nil)) // a later loss, which is not the former holder's to make good
+		if lost := own.LostIn(blocks, everyID); !slices.Equal(lost, ids.Of(ids.Range{End: 60})) {
+			t.Errorf("after a move in the first %d blocks, it would ask for %v", blocks, lost)
+		}
+		own.Release(ids.Of(ids.Range{End: 50}))
+		if lost := own.LostIn(blocks, everyID); !slices.Equal(lost, ids.Of(ids.Range{First: 50, End: 60})) {
+			t.Errorf("once it has fetched some, it would ask for %v", lost)
+		}
+	}
+}
+
+func TestAHolderAsksAgainWhenItFindsThatItLacksMore(t *testing.T) {
+	h := newHandover(t, 0, func(*follower.State) {})
+	h.former.intake.ordered.Store(true)
+	h.awaitAnswering(true)
+	own := h.holder.buffers(1)
+	h.must(own.Mark(int64(time.Hour), 100, nil, nil))
+	own.Release(ids.Of(ids.Range{End: 100}))
+	h.awaitAnswering(false)
+	h.must(own.Mark(int64(time.Hour)+1, 120, nil, nil))
+	h.awaitAnswering(true)
 }
 
 func TestTheWaitForAFormerHolderEnds(t *testing.T) {

@@ -14,4 +14,6 @@ A readout with rings was cut off for 12 s beside a cabled spare. The 752 events 
 
 **Cost.** A machine without power looks like one that is cut off. Unless its feeder sends the events again, the few seconds of the takeover now wait under `backlog_elsewhere` for its return, `node move`, the next start or `write_off_after`. They were incomplete at once before.
 
+**What its tester found.** The fix reached [only two blocks past the move](a-cut-off-holder-that-kept-its-feeder-lost-its-spill.md), and [only the first cut of a fill](a-second-cut-in-a-fill-lost-the-spill.md). The new wait also [delayed other readouts' spares](waiting-events-delayed-another-spare.md).
+
 **Limit.** A firewall that refuses connections in the machine's name looks like a dead process.

@@ -10,7 +10,8 @@ import (
 type LeftBacklog struct {
 	// At is the former holder.
 	At site.Node `json:"at"`
-	// The events are of earlier fills, or lie in the first so many Blocks of Fill.
+	// The events are of earlier fills, or lie in the first so many Blocks of Fill, or come before the next one that the
+	// new holder has received.
 	Fill   ids.Fill `json:"run"`
 	Blocks uint64   `json:"blocks"`
 	// GivenUp means that an operator has said not to wait for that machine. It is still asked while it answers.

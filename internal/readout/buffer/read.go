@@ -90,7 +90,8 @@ func (buf *Buffer) ReadSet(ctx context.Context, events ids.Set, scratch *Scratch
 }
 
 // LostIn returns the IDs of r that have been marked in the first so many blocks, have never arrived, and are still wanted.
-// Those below the first boundary count too, since a feeder that joins late can only guess where the fill began.
+// Those below the first boundary count too, since a feeder that joins late can only guess where the fill began. So does the
+// rest of a hole in which those blocks end, since the feeder may have stayed with another machine for any length of time.
 func (buf *Buffer) LostIn(blocks uint64, r ids.Range) ids.Set {
 	buf.mu.Lock()
 	defer buf.mu.Unlock()
@@ -101,6 +102,9 @@ func (buf *Buffer) LostIn(blocks uint64, r ids.Range) ids.Set {
 	marked := ids.Range{End: ix.Head.NextID}
 	if blocks < uint64(len(ix.Boundaries)) {
 		marked.End = ix.Boundaries[blocks]
+		if holes := ix.Holes(ids.One(marked.End)); len(holes) > 0 && holes[0].First <= marked.End {
+			marked.End = holes[0].End
+		}
 	}
 	return ix.Lacking(r.Clip(marked)).Minus(ix.Released).Minus(ix.GivenUp).Minus(ix.Overflow)
 }
