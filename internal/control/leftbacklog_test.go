@@ -271,6 +271,27 @@ func TestASitesOnlyReadoutKeepsTheBacklogOfAnEndedFillBesideASpare(t *testing.T)
 	}
 }
 
+func TestTheBacklogOfAnEndedFillIsKeptBesideASpareIfTheOtherReadoutIsMasked(t *testing.T) {
+	for _, holds := range []bool{false, true} {
+		inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
+			other := d.site.Nodes[1]
+			mask := userapi.MaskBoards{Boards: slices.Collect(model.BoardsOf(other).All()), Masked: true}
+			if _, err := d.lg.MaskBoards("op", mask, other.FirstBoard+other.Boards, d.now); err != nil {
+				t.Error(err)
+			}
+			fill := d.endWithBacklog(t, old, spare)
+			if holds { // its marks then serve
+				d.lg.Heard(&nodeapi.Heartbeat{Node: other, Leftovers: []ids.Fill{fill}}, d.now)
+			}
+			moved := d.knock(time.Minute, spare) == "spare"
+			d.lg.Heard(spare, d.now)
+			if late := d.lg.Orders().LateFill(fill); !moved || late == nil || (len(late.Unbuilt) == 0) != holds {
+				t.Errorf("the place has moved (%v), the other readout holds the fill (%v), and the orders have %+v", moved, holds, late)
+			}
+		})
+	}
+}
+
 func TestOpenBugASecondSpareDisplacesTheFirstHoldersBacklog(t *testing.T) {
 	inFill(t, func(d *door, old, spare *nodeapi.Heartbeat) {
 		second := *spare

@@ -12,6 +12,8 @@ After `backlog left`, the readout rebooted, and its place went to a spare that h
 
 **Tests.** `TestASitesOnlyReadoutKeepsTheBacklogOfAnEndedFillBesideASpare` replaces the expected failure. It records the site's other readouts as absent, where the old test only left them unheard. `TestABacklogThatEveryReadoutOnlyRelaysIsBuiltInTheLedgersBlocks` and `TestABacklogThatOnlyAFormerHolderHadIsLostOnceThatIsWrittenOff` cover the dispatcher and the spare.
 
+That left out [a site whose other readout is only masked](a-masked-readout-kept-a-backlog-from-a-spare.md).
+
 **Cost.** If the old machine is dead, the backlog waits for `write_off_after` or for `node move`. Meanwhile the orders have about 50 bytes more for each of its blocks.
 
 **On real processes,** 3,436 of the fill's 4,500 events were dead time before the fix. None was after it, in one run with a restart of control and one without. With the old machine dead for good, the run drained after `write_off_after`.

@@ -17,17 +17,19 @@ func (od *Orders) HasBacklog() bool {
 	return slices.ContainsFunc(od.fills.List, func(f *timeline.Fill) bool { return len(f.UnbuiltBlocks()) > 0 })
 }
 
-// onlyFormerHoldersHave reports whether every readout that is present fetches a fill's backlog from a former holder.
+// onlyFormerHoldersHave reports whether every readout that is present fetches a fill's backlog from a former holder. One
+// that is masked in that fill and does not hold it has no marks to give, and so does not count.
 func (od *Orders) onlyFormerHoldersHave(f *timeline.Fill) (only bool) {
 	if !f.Settling {
 		return false
 	}
 	for _, m := range od.members.Readouts() {
-		if m.Standing != model.Present {
-			continue
-		}
-		if only = m.Place.Left.Fill >= f.Number && !m.Place.Left.GivenUp; !only {
-			break
+		switch {
+		case m.Standing != model.Present:
+		case m.Place.Left.Fill >= f.Number && !m.Place.Left.GivenUp:
+			only = true
+		case slices.Contains(od.Beats.leftovers[m.Node.Index], f.Number), !model.AllMasked(m.Node, f.Schedule.LastMask()):
+			return false
 		}
 	}
 	return only && len(f.UnbuiltBlocks()) > 0
