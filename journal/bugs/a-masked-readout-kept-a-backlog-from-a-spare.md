@@ -6,7 +6,7 @@ A site had two readouts, one of them dead and masked. After `backlog left`, the 
 
 **Cause.** The ledger listed the fill by itself only if every readout that was not recorded as absent had left the backlog on a former holder. It relied on the masked readout's marks, which that did not have.
 
-**Fix.** A readout that is masked in the fill, and has not said that it holds the fill, does not count.
+**Fix.** A readout that is masked in the fill, and has not said that it holds the fill, does not count. The same case then lost no event.
 
 **Test.** `TestTheBacklogOfAnEndedFillIsKeptBesideASpareIfTheOtherReadoutIsMasked`.
 
