@@ -164,14 +164,18 @@ func (l *leader) askHistograms(_ caller, question nodeapi.HistogramQuestion) (no
 			answer.Menus[version] = declared
 		}
 	}
+	var refusal error
 	if len(question.Fills) > 0 {
 		l.applyInTurn(&l.farmTurn, func(lg *ledger.Ledger, now time.Time) {
+			if lg.MayLackRuns(now) { // every program then keeps its counts, and asks again
+				refusal = rpc.ErrNotReady.With("control's ledger may lack some runs")
+			}
 			for _, fill := range question.Fills {
-				answer.Runs[fill], answer.Final[fill] = lg.RunStarts(fill, now)
+				answer.Runs[fill], answer.Final[fill] = lg.RunStarts(fill)
 			}
 		})
 	}
-	return answer, nil
+	return answer, refusal
 }
 
 func (l *leader) reportHistograms(c caller, report nodeapi.HistogramReport) (rpc.None, error) {

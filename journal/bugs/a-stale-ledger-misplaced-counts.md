@@ -8,6 +8,8 @@
 
 **What failed.** At first it waited for the stores without limit. With a dead store in each of two racks the beam goes on, so the fix's tester saw the histograms freeze for 37 s, and farm nodes that stopped meanwhile lost their counts. So an old disk beside silent stores in two racks can still misplace counts.
 
+It also answered with no runs at first. Another tester found that farm nodes of `52283076` then drop their counts, in the middle of an upgrade. The call is now refused as not ready, which every program repeats.
+
 **Test.** `TestCountsWaitForALedgerThatIsKnownToBeCurrent`.
 
 **Cost.** After an election, counts can arrive one report later. If stores in two racks are silent then, that is several seconds, and a farm node that stops meanwhile loses its waiting counts, as it does while control is down. The tester's script, which stops the farm 7 s after control's start, still lost 801 of 2,323 entries.

@@ -418,9 +418,11 @@ func (l *Ledger) PayloadRanges(number ids.Run) ([]model.PayloadRange, error) {
 	return l.queries.PayloadRanges(number)
 }
 
-func (l *Ledger) RunStarts(number ids.Fill, now time.Time) (model.RunStarts, model.FinalRuns) {
-	return l.queries.RunStarts(number, now)
+func (l *Ledger) RunStarts(number ids.Fill) (model.RunStarts, model.FinalRuns) {
+	return l.queries.RunStarts(number)
 }
+
+func (l *Ledger) MayLackRuns(now time.Time) bool { return l.queries.MayLackRuns(now) }
 
 func (l *Ledger) Runs() []model.RunInfo { return l.queries.Runs() }
 

@@ -12,11 +12,9 @@ import (
 )
 
 // RunStarts says where each run of a fill begins, and how far that is final. The list is empty if there is no such fill.
-func (qu *queries) RunStarts(number ids.Fill, now time.Time) (starts model.RunStarts, final model.FinalRuns) {
+func (qu *queries) RunStarts(number ids.Fill) (starts model.RunStarts, final model.FinalRuns) {
 	f := qu.fills.Get(number)
 	if f == nil || f.LastRun().Number > timeline.LastNumber(qu.fills.Announced()) { // the next leader may lack that run
-		return nil, final
-	} else if qu.answers.Stale() != "" || !qu.commits.Current() && !qu.commits.Stalled(now) { // this ledger may lack a later one
 		return nil, final
 	}
 	for _, r := range f.Runs {
@@ -27,6 +25,11 @@ func (qu *queries) RunStarts(number ids.Fill, now time.Time) (starts model.RunSt
 		final.BelowBlock = cmp.Or(f.TailFrom, math.MaxUint64)
 	}
 	return starts, final
+}
+
+// MayLackRuns reports whether a later ledger is known to exist, or the stores are about to say whether one does.
+func (qu *queries) MayLackRuns(now time.Time) bool {
+	return qu.answers.Stale() != "" || !qu.commits.Current() && !qu.commits.Stalled(now)
 }
 
 // RunsOfLastFills describes the runs of the newest fills, fill by fill and oldest first. It leaves out late runs that began

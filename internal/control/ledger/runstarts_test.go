@@ -13,7 +13,10 @@ import (
 // wantLocated checks the run to which an event's counts go. It is 0 while they must wait.
 func (r *rig) wantLocated(block, id uint64, want ids.Run) {
 	r.Helper()
-	starts, final := r.RunStarts(1, r.clock)
+	starts, final := r.RunStarts(1)
+	if r.MayLackRuns(r.clock) {
+		starts = nil
+	}
 	if run, _ := starts.Locate(block, id, final); run != want {
 		r.Errorf("event %d of block %d is in run %d, and should be in %d, by %+v and %+v", id, block, run, want, starts, final)
 	}
