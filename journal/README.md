@@ -667,3 +667,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [the-history-misplaced-a-late-menu.md](bugs/the-history-misplaced-a-late-menu.md): The history said that a menu began in a block that the old one decided.
 - [the-upgrade-did-not-store-a-returned-stop.md](bugs/the-upgrade-did-not-store-a-returned-stop.md): A stop that had returned before `upgrade finish` was forgotten by the next leader.
 - [two-commands-answered-too-early.md](bugs/two-commands-answered-too-early.md): Two commands answered too early.
+- [a-cut-off-holder-that-kept-its-feeder-lost-its-spill.md](bugs/a-cut-off-holder-that-kept-its-feeder-lost-its-spill.md): A cut-off holder that kept its feeder lost all of its spill but two blocks.
+- [a-masked-readout-kept-a-backlog-from-a-spare.md](bugs/a-masked-readout-kept-a-backlog-from-a-spare.md): A dead, masked readout cost another the backlog of an ended fill.
+- [a-move-left-a-once-masked-board-unwatched.md](bugs/a-move-left-a-once-masked-board-unwatched.md): A move left a once-masked board unwatched.
+- [a-new-leader-learnt-a-fault-as-usual.md](bugs/a-new-leader-learnt-a-fault-as-usual.md): A new leader learnt a fault as usual.
+- [a-second-cut-in-a-fill-lost-the-spill.md](bugs/a-second-cut-in-a-fill-lost-the-spill.md): A second cut in one fill lost the spare's spill.
+- [a-stuck-board-raised-board-changed-after-it-recovered.md](bugs/a-stuck-board-raised-board-changed-after-it-recovered.md): A stuck board raised `board_changed` after it had recovered.
+- [new-schedules-that-fail.md](bugs/new-schedules-that-fail.md): Eight of 20,000 new schedules fail.
+- [the-rest-of-a-run-undid-a-change-that-was-called-usual.md](bugs/the-rest-of-a-run-undid-a-change-that-was-called-usual.md): The rest of a run undid a change that was called usual.
+- [waiting-events-delayed-another-spare.md](bugs/waiting-events-delayed-another-spare.md): Events that waited for a dead machine delayed every other readout's spare.

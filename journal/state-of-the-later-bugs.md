@@ -4,7 +4,7 @@ Testers listed the bugs of `52283076` in rows, each of which gathers the bugs th
 
 - *Fixed* means that the test passes now. The linked entry has any further tests, and says what was rerun on real processes.
 - *Fixed in part* means that a narrower case is left, which has an open line in the same row or is named in the entry.
-- *Open* means that the bug is in [the known issues](../README.md#known-issues). Its test is an expected failure.
+- *Open* means that the bug is in [the known issues](../README.md#known-issues). Its test, if it has one, is an expected failure.
 - *Limit* means that the linked argument has had a second reader. No code was tried for these.
 
 [The last check](checks/the-rest-of-the-rows.md) says what was run on the final code.
@@ -48,7 +48,11 @@ Testers listed the bugs of `52283076` in rows, each of which gathers the bugs th
 | M2 | [Nobody fetched a former holder's backlog](bugs/nobody-fetched-a-former-holders-backlog.md) | Fixed | `TestAHolderThatRebootsBesideASpareIsAskedForItsBacklog` | The blocks of a dead holder's backlog stay open until an operator, the next start or `write_off_after` gives it up |
 | M2 | [A spare cost a site's only readout the backlog of an ended fill](bugs/an-only-readouts-backlog-was-lost-to-a-spare.md) | Fixed | `TestASitesOnlyReadoutKeepsTheBacklogOfAnEndedFillBesideASpare` | If the old machine is dead, the backlog waits for `write_off_after` or for `node move`. Meanwhile the orders have about 50 bytes more for each of its blocks |
 | M2 | [A holder that was only cut off lost its last events to a spare](bugs/a-cut-off-holders-spill-was-not-fetched.md) | Fixed | `TestAHolderThatMayOnlyBeCutOffIsAskedForWhatItHasSpilledSince` | A machine without power looks like one that is cut off |
-| M2 | A second spare displaces the first holder's backlog | **Open** | `TestOpenBugASecondSpareDisplacesTheFirstHoldersBacklog` |   |
+| M2 | [A cut-off holder that kept its feeder lost all of its spill but two blocks](bugs/a-cut-off-holder-that-kept-its-feeder-lost-its-spill.md) | Fixed | `TestAHolderAsksForAllThatCameBeforeItsFeederDid` | A restarted spare does not know which IDs it had received |
+| M2 | [A second cut in one fill lost the spare's spill](bugs/a-second-cut-in-a-fill-lost-the-spill.md) | Fixed in part | `TestEachHolderThatIsCutOffInAFillIsAskedWhenThePlaceGoesBackAndForth` | The second move has the same wait as the first |
+| M2 | [Events that waited for a dead machine delayed every other readout's spare](bugs/waiting-events-delayed-another-spare.md) | Fixed | `TestABacklogThatWaitsForAnotherReadoutsMachineHoldsUpNoMove` | During such a wait, a holder that really has a long backlog and only restarts loses its place as promptly as one with none. With rings, that costs the beam of the takeover |
+| M2 | [A dead, masked readout cost another the backlog of an ended fill](bugs/a-masked-readout-kept-a-backlog-from-a-spare.md) | Fixed | `TestTheBacklogOfAnEndedFillIsKeptBesideASpareIfTheOtherReadoutIsMasked` | If the old machine is dead, the backlog waits for `write_off_after` or for `node move`, as on a site with one readout |
+| M2 | A second spare displaces the first holder's backlog, or does not ask a holder that is cut off | **Open** | `TestOpenBugASecondSpareDisplacesTheFirstHoldersBacklog`, `TestOpenBugASecondSpareDoesNotAskAHolderThatIsCutOff` |   |
 | M3 | [A driver's last events had no mark](bugs/a-drivers-last-events-had-no-mark.md) | Fixed | `TestBothLibrariesSendAndMarkADriversLastEvents` | None |
 | M3 | [A feeder waited for a run that the site had finished](bugs/a-feeder-waited-for-a-finished-run.md) | Fixed | `TestServeReturnsIfItsLastRunWasFinishedWhileTheReadoutWasAway` | One message of 32 bytes for each held run, when a feeder connects again, and one more field in a readout's state file |
 | M3 | [At a fill's end, a feeder was replaced by itself](bugs/a-feeder-was-replaced-by-itself.md) | Fixed | `TestAFeederIsNotWelcomedAgainToAFillThatIsBeingGivenUp` | None |
@@ -143,7 +147,7 @@ Testers listed the bugs of `52283076` in rows, each of which gathers the bugs th
 | Y6 | [A successor left builders idle, and hedged its own large slices](bugs/a-successor-left-builders-idle.md) | Fixed in part | `TestASuccessorThatEnlargesTinySlicesKeepsAsManyInFlight` | A hung builder is noticed as soon as before, but one that limps keeps a large slice for longer. The rejected designs are in the commit "Try designs for slow builders at a handover, behind switches" |
 | Y6 | The brief's test has passed no fill on many machines, whose starved readouts cause shedding | **Open** | `TestCrowdedHosts`, `TestStarvedMachines` |   |
 | Y6 | A starved builder takes residence past 1 s, and parks events unjudged | **Open** | `TestStarvedBuildersAfterAHandover`, `TestOpenBugAStarvedBuilderParksEventsUnjudged` |   |
-| Y6 | Slow builders at a handover bring prescales to a farm with little to spare | **Open** | `TestOpenBugSlowBuildersAtAHandoverBringPrescalesToAFarmWithLittleToSpare` |   |
+| Y6 | Slow builders at a handover bring prescales to a farm with little to spare, or are left idle | **Open** | `TestOpenBugSlowBuildersAtAHandoverBringPrescalesToAFarmWithLittleToSpare`, `TestOpenBugASuccessorLeavesBuildersIdleThatHaveSlowedSinceQuickLargeSlices` |   |
 | Z1 | [A failed look counted as a loss](bugs/a-failed-look-counted-as-a-loss.md) | Fixed | `TestOnlyEvidenceClearsASuspicion` | A suspicion takes two looks at the lock or mark and at most one reading of the manifest before control hears of it. Each attempt lists the marks once more |
 | Z1 | [A hung mount or hook stopped other transfers](bugs/a-hung-mount-or-hook-stopped-other-transfers.md) | Fixed | `TestAFolderThatHangsDelaysAnotherOnlyOnce` | Calls of the hook can be interrupted and repeated while a backlog is copied. A second mount of the same folder is not recognised while it hangs |
 | Z1 | [A woken mover gave the catalogue old checksums](bugs/a-woken-mover-gave-the-catalogue-old-checksums.md) | Fixed | `TestAMoverThatWakesWithoutTheTurnCallsNoHook` | No hook is called while control is down. A call that was already running can still arrive after that of a later revision, which its `revision` shows |
@@ -171,6 +175,7 @@ Testers listed the bugs of `52283076` in rows, each of which gathers the bugs th
 | Z3 | [A new leader dropped the counts of an edited form](bugs/a-new-leader-dropped-an-edited-forms-counts.md) | Fixed | `TestANewLeaderTakesCountsThatWereUnderWayAtAnEdit` | The record is larger, and has one more key in site version 4. A site at version 3 has no such record, so it can still lose those counts until its upgrade is finished |
 | Z3 | [A stale ledger put counts into the run before](bugs/a-stale-ledger-misplaced-counts.md) | Fixed in part | `TestCountsWaitForALedgerThatIsKnownToBeCurrent` | After an election, counts can arrive one report later |
 | Z3 | [`menu show` lacked the constants of an edited histogram](bugs/a-shown-menu-lacked-a-histograms-constants.md) | Fixed | `TestAShownMenuHasTheConstantsOfItsPresentHistograms` | `menu show` parses an edited menu twice more, and writes its short aliases out |
+| Z3 | An old disk beside silent racks can misplace counts | **Open** | None. It is known from reading |   |
 | Z4 | [A backlog's histograms raised no alarm](bugs/a-backlogs-histograms-raised-no-alarm.md) | Fixed | `TestAChangeInABacklogIsShownBetweenFillsAndBesideASoundRun` | One more record in the logbook, from site version 4 on. Before that, a new leader learns a backlog's usual counts afresh |
 | Z4 | [A burst in a backlog raised an alarm](bugs/a-burst-in-a-backlog-raised-an-alarm.md) | Fixed | `TestABurstInABacklogThatArrivesAtOnceRaisesNothing` | A change that only adds entries, or takes few away, is missed again if the whole backlog arrives within three periods, as it was in `52283076`. That was cured later |
 | Z4 | [A quiet board's early fault became usual](bugs/a-quiet-boards-early-fault-became-usual.md) | Fixed in part | `TestAFaultIsNamedThoughFewSoundEntriesCameBeforeIt` | The comparison with the first counts is less wary of a train of busy events among them. That raised no false alarm in the trial, whose luminosity was steady |
@@ -181,7 +186,12 @@ Testers listed the bugs of `52283076` in rows, each of which gathers the bugs th
 | Z4 | [A lagging stage two misled the alarms of contents](bugs/a-lagging-stage-two-misled-the-contents-alarms.md) | Fixed | `TestAChangeIsDatedByItsOwnBlocksWhileStageTwoLags` | One late task of an old block makes the date early. Stage two's histograms watch an unmasked board again up to 5 s later |
 | Z4 | [Clumps and short runs mislead the alarm of contents](bugs/clumps-and-short-runs-mislead-the-contents-alarm.md) | **Open** | `TestOpenBugRowsThatComeInClumpsRaiseAFalseAlarm`, `TestOpenBugShortRunsHideAChangeOfASparseHistogram` |   |
 | Z4 | [A reference that does not match is ignored](bugs/an-unmatched-reference-is-ignored.md) | **Open** | `TestOpenBugAReferenceThatDoesNotMatchIsIgnored` |   |
+| Z4 | [A move left a once-masked board unwatched](bugs/a-move-left-a-once-masked-board-unwatched.md) | Fixed | `TestABoardIsWatchedAgainAfterItsMaskUnderAMovedMenu` | None was found. The backlog of a run that has ended still leaves out every board that the run ever masked, as it did before |
+| Z4 | [A stuck board raised `board_changed` after it had recovered](bugs/a-stuck-board-raised-board-changed-after-it-recovered.md) | Fixed in part | `TestABoardThatWasStuckIsLeftOutOfThoseBlocks` | The notes hold the latest 1,024 changes, and are not stored. So a board that was stuck under an earlier leader is still named when a backlog reaches those blocks. Its data there did change |
+| Z4 | [The rest of a run undid a change that was called usual](bugs/the-rest-of-a-run-undid-a-change-that-was-called-usual.md) | Fixed | `TestTheRestOfARunDoesNotUndoAChangeThatWasCalledUsual` | Older backlogs that are still draining learn the row afresh too, and lose any finding in it |
+| Z4 | [A new leader learnt a fault as usual](bugs/a-new-leader-learnt-a-fault-as-usual.md) | Fixed | `TestANewLeaderDoesNotLearnAFaultThatBeganInItsAbsence` | A change that begins and ends while control is down may go unseen, as the manual says |
 | Z4 | A fault among a quiet board's first entries becomes usual | **Open** | `TestOpenBugAFaultAmongABoardsFirstEntriesBecomesUsual` |   |
+| Z4 | A board that was stuck under an earlier leader can raise `board_changed` | **Open** | None. It is known from reading |   |
 | Z5 | [The control room's history misled](bugs/the-control-rooms-history-misled.md) | Fixed | `TestARunOfStuckBoardsStandsOut` | One more key in a fill's figures, and more records when several boards fail in turn |
 | Z5 | [A fallback named blocks with nothing to judge](bugs/a-fallback-named-blocks-with-nothing-to-judge.md) | Fixed | `TestOnlyBlocksWithADecisionAreSaidToHaveFallenBack` | Blocks that fall back with empty ones between them have a range each. The alarm names the latest range, and `conditions list` has them all |
 | Z5 | [A loss while control was away named no board](bugs/a-loss-while-control-was-away-named-no-board.md) | Fixed | `TestALossWhileControlIsAwayNamesItsBoard` | One more tally in the heartbeat of a node that finds incomplete events. During an upgrade, farm nodes with the previous program do not send it, so the notice may name no board. The live alarm is unchanged |
@@ -207,6 +217,7 @@ Testers listed the bugs of `52283076` in rows, each of which gathers the bugs th
 | O2 | [A test took a run for final before its boards were checked](bugs/a-test-took-a-run-for-final-before-its-check.md) | Fixed | `TestWhatAReadoutIsFedPastTheEndIsDecidedInALateRun` | The test takes 2 s longer |
 | O2 | [The launcher's own signal passed for an interruption](bugs/the-launchers-signal-passed-for-an-interruption.md) | Fixed | `TestAProgramWithAnEarlierHeaderIsStillForked` | None |
 | O3 | [An unfinished audit broke the rule `readable`](bugs/an-unfinished-audit-broke-a-rule.md) | Fixed | `TestAnAuditUnderBeamMayFailOnlyForWhatAFaultDidToAStore` | Only the checker changed |
+| O3 | [Eight of 20,000 new schedules fail](bugs/new-schedules-that-fail.md) | **Open** | `TestOpenBugSomeSchedulesBeyondThoseOfCIFail` |   |
 | O3 | [Loosened judges and weakened promises had no second reader](checks/limits-and-excuses.md) | Each has a verdict, mostly by reading | `TestAMaskMayBeginBeforeItsAnswerOnlyIfItWasOverdueInAFault` | Only checks changed |
 | New | [A returning dispatcher flipped a menu back](bugs/a-returning-dispatcher-flipped-a-menu-back.md) | Fixed | `TestADispatcherThatReturnsYieldsToItsSuccessorsPlace` | A change that yields waits for one more call and write. No format changes. In the middle of an upgrade the old fault remains if the returning dispatcher, or every readout that answers it, runs `52283076` |
 | New | [A postponement overruled a kept slice](bugs/a-late-result-flipped-a-change-back.md) | Fixed | `TestAKeptSliceBeginsAChangeBeforeThePlaceToWhichTheOrdersHavePostponedIt` | None |

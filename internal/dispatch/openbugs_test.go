@@ -2,7 +2,9 @@ package dispatch
 
 import (
 	"testing"
+	"time"
 
+	"valmont.example/kestrel/internal/format/ids"
 	"valmont.example/kestrel/internal/harness/openbug"
 )
 
@@ -59,4 +61,23 @@ func (r *rig) inFlight() (events float64) {
 		}
 	}
 	return events
+}
+
+// The predecessor's slices took 10 ms, so one in flight was enough for the beam. The builders now take 150 ms, and need fifteen.
+func TestOpenBugASuccessorLeavesBuildersIdleThatHaveSlowedSinceQuickLargeSlices(t *testing.T) {
+	b := newBench(40)
+	b.now, b.beam = time.Second, false
+	b.Mark(600*ms, 6000, []uint64{0}, false)
+	b.Mark(time.Second, 10_000, nil, false)
+	for first := uint64(5000); first < 6000; first += 100 {
+		k := keptSlice(0, first, first+100)
+		k.Age, k.Took = b.now-time.Duration(first)*ms/10, 10*ms
+		b.AdoptDurable(b.now, b.all[0], k)
+	}
+	b.Release(b.now, ids.Of(ids.Range{End: 5000}))
+	for _, builder := range b.all {
+		b.takes[builder] = 150 * ms
+	}
+	b.run(140 * ms)
+	openbug.Expect(t, len(b.given) < 15, "a successor keeps too few slices in flight if its predecessor's were large and quick")
 }

@@ -12,4 +12,4 @@ It also answered with no runs at first. Another tester found that farm nodes of 
 
 **Test.** `TestCountsWaitForALedgerThatIsKnownToBeCurrent`.
 
-**Cost.** After an election, counts can arrive one report later. If stores in two racks are silent then, that is several seconds, and a farm node that stops meanwhile loses its waiting counts, as it does while control is down. The tester's script, which stops the farm 7 s after control's start, still lost 801 of 2,323 entries.
+**Cost.** After an election, counts can arrive one report later. If stores in two racks are silent then, that is several seconds, and a farm node that stops meanwhile loses its waiting counts, as it does while control is down. The tester's script, which stops the farm 7 s after control's start, lost 801 of 2,323 entries before the call was refused as not ready, and none in one run since.

@@ -30,3 +30,5 @@ In both trials, the dispatcher among six builders hangs, and two more have about
 `TestTheMeanWorstResidenceAtAHandoverWithSlowBuilders` bounds the two older cases over 24 seeds. The means are 946 and 895 ms, and the bounds 980 and 920. They were 1,026 and 942 before the forecast.
 
 **Cost.** A hung builder is noticed as soon as before, but one that limps keeps a large slice for longer. The rejected designs are in the commit "Try designs for slow builders at a handover, behind switches".
+
+**What its tester found.** The narrower form of the fix replaced a test with one that is less strict. The first form is now the expected failure `TestOpenBugASuccessorLeavesBuildersIdleThatHaveSlowedSinceQuickLargeSlices`, in which a successor has 6 slices in flight where it needs 15.
