@@ -48,11 +48,12 @@ Testers listed the bugs of `52283076` in rows, each of which gathers the bugs th
 | M2 | [Nobody fetched a former holder's backlog](bugs/nobody-fetched-a-former-holders-backlog.md) | Fixed | `TestAHolderThatRebootsBesideASpareIsAskedForItsBacklog` | The blocks of a dead holder's backlog stay open until an operator, the next start or `write_off_after` gives it up |
 | M2 | [A spare cost a site's only readout the backlog of an ended fill](bugs/an-only-readouts-backlog-was-lost-to-a-spare.md) | Fixed | `TestASitesOnlyReadoutKeepsTheBacklogOfAnEndedFillBesideASpare` | If the old machine is dead, the backlog waits for `write_off_after` or for `node move`. Meanwhile the orders have about 50 bytes more for each of its blocks |
 | M2 | [A holder that was only cut off lost its last events to a spare](bugs/a-cut-off-holders-spill-was-not-fetched.md) | Fixed | `TestAHolderThatMayOnlyBeCutOffIsAskedForWhatItHasSpilledSince` | A machine without power looks like one that is cut off |
-| M2 | [A cut-off holder that kept its feeder lost all of its spill but two blocks](bugs/a-cut-off-holder-that-kept-its-feeder-lost-its-spill.md) | Fixed | `TestAHolderAsksForAllThatCameBeforeItsFeederDid` | A restarted spare does not know which IDs it had received |
+| M2 | [A cut-off holder that kept its feeder lost all of its spill but two blocks](bugs/a-cut-off-holder-that-kept-its-feeder-lost-its-spill.md) | Fixed in part | `TestAHolderAsksForAllThatCameBeforeItsFeederDid` | A restarted spare does not know which IDs it had received |
 | M2 | [A second cut in one fill lost the spare's spill](bugs/a-second-cut-in-a-fill-lost-the-spill.md) | Fixed in part | `TestEachHolderThatIsCutOffInAFillIsAskedWhenThePlaceGoesBackAndForth` | The second move has the same wait as the first |
 | M2 | [Events that waited for a dead machine delayed every other readout's spare](bugs/waiting-events-delayed-another-spare.md) | Fixed | `TestABacklogThatWaitsForAnotherReadoutsMachineHoldsUpNoMove` | During such a wait, a holder that really has a long backlog and only restarts loses its place as promptly as one with none. With rings, that costs the beam of the takeover |
 | M2 | [A dead, masked readout cost another the backlog of an ended fill](bugs/a-masked-readout-kept-a-backlog-from-a-spare.md) | Fixed | `TestTheBacklogOfAnEndedFillIsKeptBesideASpareIfTheOtherReadoutIsMasked` | If the old machine is dead, the backlog waits for `write_off_after` or for `node move`, as on a site with one readout |
 | M2 | A second spare displaces the first holder's backlog, or does not ask a holder that is cut off | **Open** | `TestOpenBugASecondSpareDisplacesTheFirstHoldersBacklog`, `TestOpenBugASecondSpareDoesNotAskAHolderThatIsCutOff` |   |
+| M2 | A feeder that goes back to a cut-off holder leaves a stretch that is not fetched | **Open** | `TestOpenBugAHolderDoesNotAskForASecondStretch` |   |
 | M3 | [A driver's last events had no mark](bugs/a-drivers-last-events-had-no-mark.md) | Fixed | `TestBothLibrariesSendAndMarkADriversLastEvents` | None |
 | M3 | [A feeder waited for a run that the site had finished](bugs/a-feeder-waited-for-a-finished-run.md) | Fixed | `TestServeReturnsIfItsLastRunWasFinishedWhileTheReadoutWasAway` | One message of 32 bytes for each held run, when a feeder connects again, and one more field in a readout's state file |
 | M3 | [At a fill's end, a feeder was replaced by itself](bugs/a-feeder-was-replaced-by-itself.md) | Fixed | `TestAFeederIsNotWelcomedAgainToAFillThatIsBeingGivenUp` | None |

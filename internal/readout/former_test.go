@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"valmont.example/kestrel/internal/format/ids"
+	"valmont.example/kestrel/internal/harness/openbug"
 	"valmont.example/kestrel/internal/format/ring"
 	"valmont.example/kestrel/internal/node"
 	"valmont.example/kestrel/internal/proto/model"
@@ -200,6 +201,16 @@ func TestAHolderAsksForAllThatCameBeforeItsFeederDid(t *testing.T) {
 			t.Errorf("once it has fetched some, it would ask for %v", lost)
 		}
 	}
+}
+
+// The feeder has fed the spare past the move's blocks, and has then gone back for a while to the machine that is cut off.
+func TestOpenBugAHolderDoesNotAskForASecondStretch(t *testing.T) {
+	h := &handover{T: t}
+	own := h.emptyBuffer()
+	h.must(own.Mark(int64(time.Hour), 20, nil, nil))
+	h.must(own.Mark(int64(2*time.Hour), 40, h.records(own, ids.Range{First: 20, End: 40}), nil))
+	h.must(own.Mark(int64(3*time.Hour), 60, nil, nil))
+	openbug.Expect(t, !own.LostIn(1, everyID).Has(50), "a spare does not ask for what its feeder has sent to the former holder later")
 }
 
 func TestAHolderAsksAgainWhenItFindsThatItLacksMore(t *testing.T) {

@@ -14,4 +14,4 @@ A readout was cut off from the site for 10 s while its TCP feeder still reached 
 
 **Cost.** A restarted spare does not know which IDs it had received. So what it loses in a restart later in the same fill also waits under `backlog_elsewhere` if the old machine is away, unless `node move` has given that up.
 
-**Limit.** By reading, a feeder that has fed the spare past those two blocks, and then goes back to the machine that is still cut off, leaves a second stretch. That is not asked for.
+**Still open.** A feeder that has fed the spare past those two blocks, and then goes back to the machine that is still cut off, leaves a second stretch. That is not asked for. The tester of the last record lost about 1,690 events so, twice, when that machine then restarted. No fix was tried. `TestOpenBugAHolderDoesNotAskForASecondStretch` shows it.

@@ -58,7 +58,7 @@ These came after the testers' reports: the refusal of a release by enough nodes,
 
 - A mover gains about five threads in each turn while a mount hangs, which would reach Go's limit in about two days.
 - One stale read of a manifest, as from an NFS cache, may count as a loss with no second look.
-- A feeder that goes back to a machine that is still cut off may lose events. So may a backlog beside a readout that was masked only after its fill.
+- A backlog may be lost to a spare beside a readout that was masked only after its fill.
 - A paused holder counts as dead, so its memory is not asked for.
 - A held backlog of a bad and large release may block both a move and a start with the good release.
 - A histogram with no line once got the default payload of a condition that only stage two reads.
