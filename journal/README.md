@@ -676,3 +676,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 - [new-schedules-that-fail.md](bugs/new-schedules-that-fail.md): Eight of 20,000 new schedules fail.
 - [the-rest-of-a-run-undid-a-change-that-was-called-usual.md](bugs/the-rest-of-a-run-undid-a-change-that-was-called-usual.md): The rest of a run undid a change that was called usual.
 - [waiting-events-delayed-another-spare.md](bugs/waiting-events-delayed-another-spare.md): Events that waited for a dead machine delayed every other readout's spare.
+- [a-restart-of-control-misled-the-contents-alarms.md](bugs/a-restart-of-control-misled-the-contents-alarms.md): A restart of control misled the alarms of contents.

@@ -191,6 +191,7 @@ Testers listed the bugs of `52283076` in rows, each of which gathers the bugs th
 | Z4 | [A stuck board raised `board_changed` after it had recovered](bugs/a-stuck-board-raised-board-changed-after-it-recovered.md) | Fixed in part | `TestABoardThatWasStuckIsLeftOutOfThoseBlocks` | The notes hold the latest 1,024 changes, and are not stored. So a board that was stuck under an earlier leader is still named when a backlog reaches those blocks. Its data there did change |
 | Z4 | [The rest of a run undid a change that was called usual](bugs/the-rest-of-a-run-undid-a-change-that-was-called-usual.md) | Fixed | `TestTheRestOfARunDoesNotUndoAChangeThatWasCalledUsual` | Older backlogs that are still draining learn the row afresh too, and lose any finding in it |
 | Z4 | [A new leader learnt a fault as usual](bugs/a-new-leader-learnt-a-fault-as-usual.md) | Fixed | `TestANewLeaderDoesNotLearnAFaultThatBeganInItsAbsence` | A change that begins and ends while control is down may go unseen, as the manual says |
+| Z4 | [A restart of control misled the alarms of contents](bugs/a-restart-of-control-misled-the-contents-alarms.md) | **Open** | None |   |
 | Z4 | A fault among a quiet board's first entries becomes usual | **Open** | `TestOpenBugAFaultAmongABoardsFirstEntriesBecomesUsual` |   |
 | Z4 | A board that was stuck under an earlier leader can raise `board_changed` | **Open** | None. It is known from reading |   |
 | Z5 | [The control room's history misled](bugs/the-control-rooms-history-misled.md) | Fixed | `TestARunOfStuckBoardsStandsOut` | One more key in a fill's figures, and more records when several boards fail in turn |

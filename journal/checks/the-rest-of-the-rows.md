@@ -31,7 +31,21 @@ The testers were all models, and none had written what it tried. Three tried `8f
 
 ## The last check
 
-LASTCHECK
+Two new testers had about 15 minutes each with `6ef75f44`.
+
+| Check | Result |
+|---|---|
+| A new record | 32 sites with 403,000 events, 465 faults and 671 commands, 14 of them with spares. Thirty passed every rule. One met an error in the judge, whose correction has had no second reader, and one an error in the rig |
+| Promises that it checked | P1–P8, P15–P23, P26, P28–P32, P37, P41–P47, P49, P58, P59, P66–P68 and P217, and rules on menus, masks, holds, payloads, the history, exports, transfers, summaries, flags and histograms |
+| Promises that it did not | Rates and latency, security, the sandbox, the control room, backups, `--lose-data`, buckets, the drivers' libraries, and the timing of spares |
+| Directed cases with spares | Seven held. One [lost 1,690 events](../bugs/a-cut-off-holder-that-kept-its-feeder-lost-its-spill.md), as `8f5d53b6` does |
+| The upgrade from `52283076` under beam, with a backlog | Passed with 38,700 events, and forward, back and forward with 66,000 |
+| Installing from a git URL and from an archive | Each program passed `kestrel fill`, the second with no Go on its path. The archive for arm64 was built and not run |
+| The histograms' alarms at a restart of control | [Three bugs](../bugs/a-restart-of-control-misled-the-contents-alarms.md), two of them regressions |
+| 20,000 new schedules of the simulation | [Eight fail](../bugs/new-schedules-that-fail.md) |
+| `TestMovers` with the race detector | 68 runs of 68 passed |
+
+The record's judge is looser than its predecessor in two ways. A run that awaits its feeders may gain blocks, and a spill of under 16 MiB counts as none. The second tester found both justified but wider than needed, and no verdict changed without them.
 
 ## The top rate
 
@@ -48,7 +62,13 @@ All four fills to warm up failed, while the host took 21 to 71 core-seconds. The
 
 ## Old scripts
 
-OLDSCRIPTS
+The 211 cases of parts B, N, S and `kept` that need up to four cores ran once each, on four commits from `9bdd1c0d` to `6ef75f44`. All but these passed. H1's two scripts pass again.
+
+| Case | Outcome |
+|---|---|
+| `power-then-stop` and `outage-wiped-then-stop` | They fail as written, since a stop now waits for its feeders. Copies that force the stop pass |
+| S4's `many_menus.py` | It fails, with up to 114 MiB against its 80. So did `52283076` in one run, while `8f5d53b6` passed one. The script says that it lies near its limit, and its long form, which tells a leak from that climb, passes |
+| N30's `masked_board_judges_in_two_steps.py` | It could not make its case |
 
 ## Fixes that no tester has tried
 
