@@ -187,3 +187,44 @@ func TestANewLeaderDoesNotLearnAFaultThatBeganInItsAbsence(t *testing.T) {
 		}
 	}
 }
+
+func TestANewLeaderKnowsWhatWasUsualSoonAfterAMove(t *testing.T) {
+	r := newJudgingRig(t)
+	r.nextRun() // whose first counts under another menu are stored at once
+	r.lookNow()
+	r.judge(6, "earlier", 1)
+	r.judge(14, "moved", 1)
+	r.elect()
+	r.lookNow()
+	if !r.judge(20, "moved", 2) {
+		t.Error("a fault that began in the leader's absence raises nothing")
+	}
+}
+
+func TestAChangeThatWasCalledUsualStaysSoInABacklogUnderANewLeader(t *testing.T) {
+	r := newJudgingRig(t)
+	r.judge(30, "v", 1)
+	rest := func(run ids.Run, block uint64, peak int) {
+		r.beside = func() []changes.Growth {
+			g := massGrowth(run, block, block+1, peak)
+			g.Menu, block = "v", block+1
+			return []changes.Growth{g}
+		}
+	}
+	r.nextRun()
+	r.lookNow()
+	rest(1, 30, 1)
+	r.judge(6, "v", 1)
+	if r.beside = nil; !r.judge(16, "v", 2) {
+		t.Fatalf("the history has %+v", r.records(histogramChanged))
+	}
+	r.Acknowledge("", histogramChanged, "ada", true, true, r.now)
+	r.nextRun()
+	r.lookNow()
+	r.judge(3, "v", 0)
+	r.elect()
+	r.lookNow()
+	if rest(2, 22, 2); r.judge(20, "v", 0) {
+		t.Error("the rest of the run raises the alarm again")
+	}
+}

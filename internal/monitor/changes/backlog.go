@@ -62,8 +62,8 @@ type Backlog struct {
 	beam    Moment
 	excuses excuses
 
-	checked, stored time.Time
-	unsaved         bool
+	checked time.Time
+	saving
 }
 
 // BacklogRecord is what a Backlog leaves for the next leader's.
@@ -150,10 +150,9 @@ func (b *Backlog) Check(growth []Growth, live *Watcher, beam Moment, now time.Ti
 	b.forgetOld(now)
 
 	same := func(x, y Finding) bool { return Compare(x, y) == 0 }
-	if slices.EqualFunc(before, b.Findings(), same) && (!b.unsaved || now.Sub(b.stored).Abs() < storeGap) {
+	if !b.due(!slices.EqualFunc(before, b.Findings(), same), now) {
 		return nil
 	}
-	b.stored, b.unsaved = now, false
 	return b.record()
 }
 
@@ -284,7 +283,7 @@ func (b *Backlog) forget(id histogram.ID, row int) {
 			}
 		}
 	}
-	b.unsaved = true
+	b.saving = saving{unsaved: true} // at once, or a new leader would go by the old counts
 }
 
 // advance judges a stretch's windows that are full, and lists the changes that they show.
@@ -300,7 +299,7 @@ func (b *Backlog) advance(key stretchKey, now time.Time) {
 	}
 	at.blocks, at.blockLength = s.Blocks.Len(), s.BlockLength
 	t.windows, t.Found = s.windows, s.found
-	b.unsaved = t.advance(s.Histogram, at) || b.unsaved
+	b.judge(t, s.Histogram, at)
 	if s.windows, t.Found = t.windows, nil; s.windows[0].events == judged {
 		return
 	}

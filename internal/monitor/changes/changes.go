@@ -17,12 +17,8 @@ import (
 	"valmont.example/kestrel/internal/proto/model"
 )
 
-const (
-	// Period is how often [Watcher.Check] must be called while a run takes beam.
-	Period = time.Second
-	// storeGap is how often the usual counts are stored while they grow.
-	storeGap = 30 * time.Second
-)
+// Period is how often [Watcher.Check] must be called while a run takes beam.
+const Period = time.Second
 
 // Place is a block of a run.
 type Place struct {
@@ -78,9 +74,7 @@ type Watcher struct {
 	// Record may be set before the first Check. Its Tracks are taken up by that.
 	Record
 	tracks map[histogram.ID]*track
-
-	stored  time.Time
-	unsaved bool
+	saving
 }
 
 // Check takes the counts so far of the run that is taking beam, and keeps them. It returns a record if one is due to be stored.
@@ -99,16 +93,15 @@ func (w *Watcher) Check(histograms []model.Histogram, at Moment) *Record {
 		tracks[id], t.Spec = t, h.Spec
 		t.follow(h, at, newRun, at.Fill != w.Fill)
 		at.blocks, at.blockLength = t.blocks.Len(), t.blockLength
-		w.unsaved = t.advance(h, at) || w.unsaved
+		w.judge(t, h, at)
 	}
 	w.Record, w.tracks = Record{Source: at.Source, Fill: at.Fill, Run: at.Run}, tracks
 
 	same := func(a, b Finding) bool { return Compare(a, b) == 0 }
 	w.unsaved = w.unsaved || newRun && len(before) > 0 // or the next leader would take this run for a new one
-	if slices.EqualFunc(before, w.Findings(), same) && (!w.unsaved || at.Time.Sub(w.stored).Abs() < storeGap) {
+	if !w.due(!slices.EqualFunc(before, w.Findings(), same), at.Time) {
 		return nil
 	}
-	w.stored, w.unsaved = at.Time, false
 	return w.record()
 }
 
