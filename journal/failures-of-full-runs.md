@@ -25,3 +25,9 @@ A test that fails now and then can block all work, so every failure of a full ru
 | Test | Cause | Fix |
 |---|---|---|
 | `TestANodeWithADamagedCopyOrOtherArithmeticIsNamedAndDecidesNothingWrong`, with the race detector | A new guard [distrusted the load for far too long](bugs/a-first-reading-of-the-load-was-trusted.md) on a site with a buffer of two minutes | In the guard. The test is unchanged |
+
+## At `d42ac52e`
+
+| Test | Cause | Fix |
+|---|---|---|
+| `static` | An import in a new test was out of order | `gofmt` |

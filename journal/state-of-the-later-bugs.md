@@ -191,9 +191,10 @@ Testers listed the bugs of `52283076` in rows, each of which gathers the bugs th
 | Z4 | [A stuck board raised `board_changed` after it had recovered](bugs/a-stuck-board-raised-board-changed-after-it-recovered.md) | Fixed in part | `TestABoardThatWasStuckIsLeftOutOfThoseBlocks` | The notes hold the latest 1,024 changes, and are not stored. So a board that was stuck under an earlier leader is still named when a backlog reaches those blocks. Its data there did change |
 | Z4 | [The rest of a run undid a change that was called usual](bugs/the-rest-of-a-run-undid-a-change-that-was-called-usual.md) | Fixed | `TestTheRestOfARunDoesNotUndoAChangeThatWasCalledUsual` | Older backlogs that are still draining learn the row afresh too, and lose any finding in it |
 | Z4 | [A new leader learnt a fault as usual](bugs/a-new-leader-learnt-a-fault-as-usual.md) | Fixed | `TestANewLeaderDoesNotLearnAFaultThatBeganInItsAbsence` | A change that begins and ends while control is down may go unseen, as the manual says |
-| Z4 | [A restart of control misled the alarms of contents](bugs/a-restart-of-control-misled-the-contents-alarms.md) | **Open** | None |   |
+| Z4 | [A restart of control misled the alarms of contents](bugs/a-restart-of-control-misled-the-contents-alarms.md) | Fixed in part | `TestAChangeThatWasCalledUsualStaysSoInABacklogUnderANewLeader` | The record is stored every 4 s while histograms get their first counts |
 | Z4 | A fault among a quiet board's first entries becomes usual | **Open** | `TestOpenBugAFaultAmongABoardsFirstEntriesBecomesUsual` |   |
 | Z4 | A board that was stuck under an earlier leader can raise `board_changed` | **Open** | None. It is known from reading |   |
+| Z4 | A fault that begins while control is away can go unnamed after `run next` or a move | **Open** | None. Only real processes show it |   |
 | Z5 | [The control room's history misled](bugs/the-control-rooms-history-misled.md) | Fixed | `TestARunOfStuckBoardsStandsOut` | One more key in a fill's figures, and more records when several boards fail in turn |
 | Z5 | [A fallback named blocks with nothing to judge](bugs/a-fallback-named-blocks-with-nothing-to-judge.md) | Fixed | `TestOnlyBlocksWithADecisionAreSaidToHaveFallenBack` | Blocks that fall back with empty ones between them have a range each. The alarm names the latest range, and `conditions list` has them all |
 | Z5 | [A loss while control was away named no board](bugs/a-loss-while-control-was-away-named-no-board.md) | Fixed | `TestALossWhileControlIsAwayNamesItsBoard` | One more tally in the heartbeat of a node that finds incomplete events. During an upgrade, farm nodes with the previous program do not send it, so the notice may name no board. The live alarm is unchanged |

@@ -41,9 +41,9 @@ Two new testers had about 15 minutes each with `6ef75f44`.
 | Directed cases with spares | Seven held. One [lost 1,690 events](../bugs/a-cut-off-holder-that-kept-its-feeder-lost-its-spill.md), as `8f5d53b6` does |
 | The upgrade from `52283076` under beam, with a backlog | Passed with 38,700 events, and forward, back and forward with 66,000 |
 | Installing from a git URL and from an archive | Each program passed `kestrel fill`, the second with no Go on its path. The archive for arm64 was built and not run |
-| The histograms' alarms at a restart of control | [Three bugs](../bugs/a-restart-of-control-misled-the-contents-alarms.md), two of them regressions |
+| The histograms' alarms at a restart of control | [Three bugs](../bugs/a-restart-of-control-misled-the-contents-alarms.md), of which two are regressions that are still open |
 | 20,000 new schedules of the simulation | [Eight fail](../bugs/new-schedules-that-fail.md) |
-| `TestMovers` with the race detector | 68 runs of 68 passed |
+| `TestMovers` with the race detector | 80 runs of 80 passed |
 
 The record's judge is looser than its predecessor in two ways. A run that awaits its feeders may gain blocks, and a spill of under 16 MiB counts as none. The second tester found both justified but wider than needed, and no verdict changed without them.
 
@@ -62,7 +62,7 @@ All four fills to warm up failed, while the host took 21 to 71 core-seconds. The
 
 ## Old scripts
 
-The 211 cases of parts B, N, S and `kept` that need up to four cores ran once each, on four commits from `9bdd1c0d` to `6ef75f44`. All but these passed. H1's two scripts pass again.
+The 211 cases of parts B, N, S and `kept` that need up to four cores ran once each, on four commits from `9bdd1c0d` to `6ef75f44`. All but those below passed. So did five that need eight cores, on the final code: B13, S15, `full-buffer.yaml`, and two of S14. H1's two scripts pass again. Part V and seven other wide cases have not been run.
 
 | Case | Outcome |
 |---|---|
@@ -72,7 +72,7 @@ The 211 cases of parts B, N, S and `kept` that need up to four cores ran once ea
 
 ## Fixes that no tester has tried
 
-These came after the testers' reports: the refusal of a release by enough nodes, drained nodes' say in that, the refill from silent sources, the history of a late menu, the two commands that answered too early, what a revoked user may read, `menu show`, and the feeder that replaced itself. Each has its Go test. The finder's script was rerun only for the drained node and `menu show`.
+These came after the testers' reports: the refusal of a release by enough nodes, drained nodes' say in that, the refill from silent sources, the history of a late menu, the two commands that answered too early, what a revoked user may read, `menu show`, the feeder that replaced itself, and the earlier storing of usual counts. Each has its Go test, and all but the two commands and the last passed their finder's script.
 
 ## Leads
 
